@@ -16,6 +16,9 @@ id in the ballot would have let one flipped bit make a folder a stranger.
 **A wrong first try.** Members greeted only when a link opened. A follower whose link had died with the other machine's power never sent on it, so never
 reopened it, and the returning voter waited for good. Seed 206 of `MembershipSimulationTest` found that. A waiting voter now keeps asking.
 
+The first fix also missed the folder of a copy of the same cluster that had gone its own way, since it has the same history. Members now compare the
+leaderships that they have applied when they rejoin.
+
 **Tests.** `HistoryTest`, and `ForgettingSimulationTest.aStoreFolderFromBeforeARestoreIsFetchedAfresh`.
 
 **Cost.** A voter reads its folder only once one peer has greeted it. A copy of a voter's folder from before the upgrade is fetched whole.

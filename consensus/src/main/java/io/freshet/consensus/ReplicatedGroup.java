@@ -26,6 +26,16 @@ public interface ReplicatedGroup<R> {
     /** The largest command. Split bigger work into commands of a few megabytes. */
     int MAX_COMMAND_BYTES = 64 << 20;
 
+    /** How far a group can tell that it has forgotten nothing. */
+    enum Memory {
+        /** Most members have run throughout. */
+        UNBROKEN,
+        /** Most have restarted, so only an outsider's {@link Bookmark} can show that their folders are not old copies. */
+        UNPROVEN,
+        /** Most came with empty folders. */
+        LOST
+    }
+
     /**
      * Joins the group of voters that the cluster file puts this node in. Its files go in the folder {@code raft}. The
      * member recovers in the background, and takes no part until it is sure that its disk has forgotten nothing.
@@ -80,8 +90,8 @@ public interface ReplicatedGroup<R> {
     /** Whether this member's log leads through the bookmark. If a leader's doesn't, it is deposed or the group has forgotten commits. */
     boolean continues(Bookmark bookmark);
 
-    /** Whether most members have restarted since this one last saw a command committed, so that nobody's memory vouches for their disks. */
-    boolean followsOutage();
+    /** What has become of the members' disks since this one last saw a command committed. */
+    Memory memory();
 
     /** The node's status as far as the group knows it, with the position that the caller supplies. */
     NodeStatus status(long position);

@@ -13,6 +13,8 @@ import io.freshet.sim.SimNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders of other histories, and groups that forget. {@link SimulatedGroup} fails the run if a command is lost. */
 class HistoryTest {
@@ -58,6 +60,42 @@ class HistoryTest {
         group.commit(1);
         group.settle();
         assertThat(group.history).hasSize(21);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void theFolderOfACopyThatWentItsOwnWayIsNotFollowed(int commands) {
+        SimulatedGroup copy = new SimulatedGroup(4);
+        for (SimNode node : nodes()) {
+            SimNode twin = copy.sim.node(node.name());
+            twin.kill();
+            twin.disk().restore(node.disk().copy());
+        }
+        for (int i = 0; i < 3; i++) {
+            copy.names.forEach(name -> copy.sim.node(name).kill());
+            copy.names.forEach(name -> copy.sim.node(name).start(env -> new ListNode(env, new ListNode.Observer() {})));
+            copy.sim.runFor(ofSeconds(2));
+        }
+        var client = copy.newClient("another");
+        for (int i = 0; i < commands; i++) {
+            copy.sim.<Outcome<ListNode.Size>>await(done -> client.call(new ListNode.Add(0, 0), ofSeconds(5), done));
+        }
+        group.commit(10);
+        group.settle();
+        nodes().forEach(SimNode::kill);
+        first.disk().restore(copy.sim.node(first.name()).disk().copy());
+        first.start(env -> new ListNode(env, new ListNode.Observer() {}));
+        List.of(leader, second).forEach(SimNode::restart);
+        group.sim.runFor(ofSeconds(3));
+
+        assertThat(status(second)).startsWith("waiting to hear from").contains(first.name());
+        assertThat(first.isRunning()).as("it stops if its own commits differ").isEqualTo(commands == 0);
+        first.kill();
+        first.disk().wipe();
+        group.start(first.name());
+        group.commit(1);
+        group.settle();
+        assertThat(group.history).hasSize(31);
     }
 
     @Test

@@ -8,14 +8,16 @@ import io.freshet.core.codec.Codec;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.IndexDef;
+import io.freshet.plan.Replacements;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleDef;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.IdentityHashMap;
+
 /**
  * Bounds the catalog, which every controller, gateway and capture node holds whole and copies. The leader asks before it
  * logs a client's change. One that makes the catalog no bigger always passes.
@@ -93,7 +95,14 @@ final class CatalogBudget {
     private long measure(Catalog catalog, IdentityHashMap<Object, Integer> measured, long enough) {
         long bytes = add(0, catalog.tables(), TABLES, measured, enough);
         bytes = add(bytes, catalog.runningViews(), VIEWS, measured, enough);
-        bytes = add(bytes, catalog.replacements().requested(), VIEWS, measured, enough);
+        bytes = add(
+                bytes,
+                catalog.snapshot().replacements().requests().stream()
+                        .map(Replacements.Request::view)
+                        .toList(),
+                VIEWS,
+                measured,
+                enough);
         bytes = add(bytes, catalog.roles().all(), ROLES, measured, enough);
         bytes = add(bytes, catalog.indexes(), INDEXES, measured, enough);
         return add(bytes, catalog.followed(), SOURCES, measured, enough);

@@ -1,13 +1,14 @@
 package io.freshet.controller;
 
 import io.freshet.consensus.write.Stamp;
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.protocol.CatalogWrites;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import io.freshet.controller.ControllerState.Effect;
-import io.freshet.controller.ControllerState.Command;
+
 /** Takes clients' changes to the log, as far as the catalog has room for them. */
 final class CatalogDesk {
     private final ControllerState state;

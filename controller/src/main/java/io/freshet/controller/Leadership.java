@@ -128,7 +128,8 @@ final class Leadership {
                 env,
                 this::confirmLastSeq,
                 state.witness().shards(),
-                () -> state.witness().tombstones(state.catalog(), state.moments().heads()));
+                () -> state.witness()
+                        .tombstones(state.catalog(), state.moments().heads()));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));

@@ -1,6 +1,5 @@
 package io.freshet.controller;
 
-import java.util.SequencedSet;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
@@ -9,6 +8,7 @@ import io.freshet.plan.ViewDef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,7 +22,11 @@ final class Witness {
     private static final int KEPT_DROPS = 20_000;
 
     /** A witness as a checkpoint holds it. */
-    record Image(Map<String, Bookmark> sources, Map<Integer, Bookmark> shards, List<DroppedView> droppedViews, @Nullable Boolean hasForgottenDrops) {}
+    record Image(
+            Map<String, Bookmark> sources,
+            Map<Integer, Bookmark> shards,
+            List<DroppedView> droppedViews,
+            @Nullable Boolean hasForgottenDrops) {}
 
     /** Some view of this name read these sources, and is gone. */
     record DroppedView(String name, List<String> sources) {}

@@ -1,5 +1,7 @@
 package io.freshet.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlState;
@@ -11,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class CatalogDeskTest {
     private static final int LIMIT_BYTES = 100_000;
     private static final List<ColumnDef> COLUMNS = List.of(ColumnDef.of("id", SqlType.INT8));

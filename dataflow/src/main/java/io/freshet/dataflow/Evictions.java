@@ -1,8 +1,8 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.state.Tape;
 import java.util.ArrayList;
 import java.util.BitSet;

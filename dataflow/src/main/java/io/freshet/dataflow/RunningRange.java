@@ -1,12 +1,11 @@
 package io.freshet.dataflow;
 
-import io.freshet.core.row.Effort;
-import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.StageMessage.Parcel;
 import io.freshet.dataflow.batch.Layout;
@@ -14,6 +13,7 @@ import io.freshet.dataflow.batch.Telescope;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.operator.ExchangeOperator;
 import io.freshet.dataflow.operator.Results;
+import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.state.StateStore;
@@ -54,7 +54,8 @@ final class RunningRange implements RangeDataflow {
         this.store = limits.overflow() == null ? StateStore.inMemory() : StateStore.spillingTo(limits.overflow());
         this.results = new Results(store, viewIds.size(), limits.rowBytes());
         this.timesheet = new Timesheet(program.steps().size(), limits.clocks());
-        this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows(), timesheet);
+        this.evictions = new Evictions(
+                new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows(), timesheet);
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
         store.keep(evictions::transfer);
     }

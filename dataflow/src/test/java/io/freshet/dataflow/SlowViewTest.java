@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.operator.Timesheet;
@@ -9,24 +11,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Timeout;
+
 /** Views that take too long, by a clock that moves each time it is read, and so in step with the work. */
 @Timeout(60)
 class SlowViewTest {
-    private static final long NANOS_A_READING = 200_000;
-
     private final Schema schema = new Schema("s").define("CREATE TABLE s.t (id integer PRIMARY KEY, k integer)");
     private final TableDef table = schema.table("t");
     private final ViewDef cheap = schema.view("cheap", "SELECT count(*) FROM s.t");
     private final Contents contents = new Contents();
+    private long nanosAReading = 200_000;
     private long cpuNanos;
     private long pausedNanos;
     private long pauseAReading;
 
-    /** Each would take minutes or hours. */
+    /** Each would take many seconds, or hours. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -34,7 +35,7 @@ class SlowViewTest {
                 WITH RECURSIVE r (id, n) AS (SELECT id, k FROM s.t UNION ALL SELECT id, n + 1 FROM r WHERE n > 0)
                 SELECT id, count(*) FROM r GROUP BY id""",
                 "SELECT max(x.id * y.id + z.id) FROM s.t x JOIN s.t y USING (k) JOIN s.t z USING (k)",
-                "SELECT count(*) FROM s.t WHERE repeat('ab', 400000 + id) ~ '(a|b)*c(a|b)*$'"
+                "SELECT count(*) FROM s.t WHERE repeat('ab', 20000 + id) ~ '(a|b)*c(a|b)*$'"
             })
     void aRunawayIsEvictedFromAFillAndFromAStep(String query) {
         ViewDef slow = schema.view("slow", query);
@@ -55,7 +56,12 @@ class SlowViewTest {
     void aViewThatIsRatherSlowIsEvictedOnlyOnceThatIsItsHabit() {
         ViewDef slow = runningTotal();
         RangeDataflow range = open(cheap, slow);
-        step(range, rows(1, 1, 400_000), contents);
+        nanosAReading = 1;
+        step(range, rows(1, 2, 100_000), contents);
+        long before = cpuNanos;
+        step(range, rows(1, 1, 2), contents);
+        nanosAReading = 800_000_000 / (cpuNanos - before);
+
         int steps = 0;
         for (; range.evicted().isEmpty() && steps < 20; steps++) {
             step(range, rows(steps % 2 == 0 ? 1 : -1, 0, 1), contents);
@@ -81,7 +87,7 @@ class SlowViewTest {
     private RangeDataflow open(ViewDef... views) {
         Timesheet.Clocks clocks = new Timesheet.Clocks(
                 () -> {
-                    cpuNanos += NANOS_A_READING;
+                    cpuNanos += nanosAReading;
                     pausedNanos += pauseAReading;
                     return cpuNanos + pausedNanos;
                 },

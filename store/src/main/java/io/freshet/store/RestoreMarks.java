@@ -28,7 +28,7 @@ public final class RestoreMarks {
         return FOLDER + "/" + Long.toHexString(restore);
     }
 
-    /** Stands for a loss that the controller has noticed: the shard's log no longer leads through this place. */
+    /** Stands for a loss of steps that was noticed at this place in the shard's log. */
     public static String ofLoss(Bookmark lost) {
         return "lost-" + Long.toHexString(lost.reign()) + "-" + lost.index();
     }

@@ -1,7 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.runtime.config.ClusterSetting;
-import io.freshet.store.publish.PublisherStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -11,9 +9,11 @@ import io.freshet.controller.protocol.Work;
 import io.freshet.core.Moment;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.store.ViewRef;
 import io.freshet.store.publish.Publisher;
+import io.freshet.store.publish.PublisherStatus;
 import io.freshet.store.publish.RangeOutput;
 import io.freshet.store.rows.RowDigest;
 import java.time.Duration;
@@ -99,7 +99,9 @@ final class Lead {
         boolean standsBy =
                 rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
         boolean paced = phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
-        for (int room = (paced || length.isLong() ? SLOW_WINDOW : WINDOW) - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
+        for (int room = (paced || length.isLong() ? SLOW_WINDOW : WINDOW) - mostOwed();
+                room > 0 && !backlog.isEmpty();
+                room--) {
             if (standsBy && !publisher.hasDesertedViews() && rests()) {
                 break;
             }
@@ -166,7 +168,9 @@ final class Lead {
     private Moment nextStep() {
         Pending end = backlog.remove();
         int leap = length.leap();
-        long bound = backlog.size() < leap ? Long.MAX_VALUE : Math.ceilDiv(end.moment().seq(), leap) * leap;
+        long bound = backlog.size() < leap
+                ? Long.MAX_VALUE
+                : Math.ceilDiv(end.moment().seq(), leap) * leap;
         long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(), bound);
         while (!end.awaited() && nextIsWithin(limit)) {
             end = backlog.remove();

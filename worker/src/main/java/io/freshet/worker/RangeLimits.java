@@ -1,7 +1,7 @@
 package io.freshet.worker;
 
-import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.Limits;
+import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.state.Overflow;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
@@ -15,7 +15,12 @@ final class RangeLimits {
 
     static Limits of(Env env, Refresh.Ending ending, Overflow overflow) {
         return new Limits(
-                stateBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow, VIEW_ROW_BYTES, new Timesheet.Clocks(env::nanoTime, env::cpuNanos));
+                stateBytes(env),
+                ending::checkpoint,
+                env.config().get(ClusterSetting.WORKER_JOIN_ROWS),
+                overflow,
+                VIEW_ROW_BYTES,
+                new Timesheet.Clocks(env::nanoTime, env::cpuNanos));
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */

@@ -1,6 +1,7 @@
 package io.freshet.worker;
 
 import java.time.Duration;
+
 /** How long a run's last steps took, from when each could begin. It knows after three, however long they are. */
 final class StepLength {
     /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */

@@ -1,10 +1,12 @@
 package io.freshet.worker;
 
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.time.Duration.ofMillis;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StepLengthTest {
     private final StepLength length = new StepLength(ofMillis(40));
     private long now;

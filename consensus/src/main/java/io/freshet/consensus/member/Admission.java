@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
@@ -24,6 +25,9 @@ final class Admission {
     /** The members, this one included, that have started since this one last saw the group commit a command. */
     private final Set<String> restarted = new HashSet<>();
 
+    /** Those of the others that came with an empty folder. */
+    private final Set<String> emptied = new HashSet<>();
+
     private boolean identified;
 
     /** {@code onIdentified} is called once, when the folder may be read. */
@@ -41,6 +45,9 @@ final class Admission {
     boolean screen(String member, PeerMessage message) {
         if (message instanceof PeerMessage.Hello hello) {
             kinship.heard(member, hello);
+            if (hello.empty()) {
+                emptied.add(member);
+            }
             return false;
         }
         if (message instanceof PeerMessage.Who) {
@@ -92,16 +99,23 @@ final class Admission {
 
     void onGroupAtWork() {
         restarted.clear();
+        emptied.clear();
     }
 
-    boolean followsOutage() {
-        return 2 * restarted.size() > peers.names().size() + 1;
+    ReplicatedGroup.Memory memory() {
+        int members = peers.names().size() + 1;
+        if (2 * emptied.size() > members) {
+            return ReplicatedGroup.Memory.LOST;
+        }
+        return 2 * restarted.size() > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
     }
 
     String waitingFor() {
         return (identified ? rejoin.awaited() : kinship.awaited())
                 .stream()
-                        .map(member -> kinship.describe(member, folder.origin()))
+                        .map(member -> kinship.isStranger(member, folder.origin()) || rejoin.hasDiverged(member)
+                                ? member + ", whose folder holds another history"
+                                : member)
                         .collect(Collectors.joining(" and ", "waiting to hear from ", ""));
     }
 }

@@ -51,6 +51,11 @@ final class Applier<R> {
         return reigns;
     }
 
+    /** The committed entries after {@link #applied}. */
+    List<LogEntry> backlog() {
+        return List.copyOf(entries);
+    }
+
     long backlogBytes() {
         return backlogBytes;
     }

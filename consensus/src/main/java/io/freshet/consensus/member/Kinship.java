@@ -61,11 +61,10 @@ final class Kinship {
         return silent.isEmpty() ? peers : silent;
     }
 
-    /** The member's name, with what is wrong with it if it holds another history. */
-    String describe(String member, Origin own) {
+    /** Whether the member is known to hold another history than this folder. */
+    boolean isStranger(String member, Origin own) {
         Hello hello = heard.get(member);
-        boolean differs = hello != null && !hello.origin().isBlank() && !own.isBlank() && !isKin(member, own);
-        return differs ? member + ", whose folder holds another history" : member;
+        return hello != null && !hello.origin().isBlank() && !own.isBlank() && !isKin(member, own);
     }
 
     Verdict judge(Hello own) {

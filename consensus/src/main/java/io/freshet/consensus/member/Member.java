@@ -87,7 +87,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.checkpointer = new Checkpointer(env, recovery, settings.checkpointBytes());
 
         this.peers = new Peers(env, members, events);
-        this.rejoin = new Rejoin(env, ledger, peers);
+        this.rejoin = new Rejoin(env, recovery, peers, folder::disown);
         this.admission = new Admission(env, folder, peers, rejoin, () -> {
             phase = Phase.RECOVERING;
             checkpoints.load(this::recover);
@@ -156,8 +156,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
     @Override
     public Bookmark bookmark() {
-        return new Bookmark(
-                applier.reigns().latest().getLast().id(), applier.applied().index());
+        return applier.reigns().at(applier.applied().index());
     }
 
     @Override
@@ -166,8 +165,8 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     @Override
-    public boolean followsOutage() {
-        return admission.followsOutage();
+    public Memory memory() {
+        return admission.memory();
     }
 
     @Override
@@ -284,10 +283,6 @@ public final class Member<R> implements ReplicatedGroup<R> {
         }
     }
 
-    private boolean isAllowed(RaftMessage message) {
-        return !(message instanceof RaftMessage.Canvass canvass) || rejoin.mayBack(canvass.last());
-    }
-
     /** What the member's parts report. */
     private final class Events implements Peers.Listener, RaftEngine.Host, Applier.Listener<R>, CatchUp.Listener {
         @Override
@@ -302,7 +297,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             switch (message) {
                 case PeerMessage.Hello _, PeerMessage.Who _ -> {}
                 case PeerMessage.Raft(RaftMessage raft) -> {
-                    if (engine != null && isAllowed(raft)) {
+                    if (engine != null && rejoin.allows(raft)) {
                         engine.receive(member, raft);
                     }
                 }
@@ -338,7 +333,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             if (message instanceof RaftMessage.Accepted && applier.backlogBytes() > MOST_UNAPPLIED_BYTES) {
                 // The leader sends no more until it has this answer.
                 applier.whenIdle(() -> send(member, message));
-            } else if (isAllowed(message)) {
+            } else if (rejoin.allows(message)) {
                 peers.send(member, new PeerMessage.Raft(message));
             }
         }
@@ -381,7 +376,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
         @Override
         public void onEntryApplied(LogEntry entry) {
             checkpointer.onEntryApplied(entry);
-            if (phase == Phase.RUNNING && entry.term() == ledger.term() && !entry.commands().isEmpty()) {
+            if (phase == Phase.RUNNING
+                    && entry.term() == ledger.term()
+                    && !entry.commands().isEmpty()) {
                 admission.onGroupAtWork();
             }
             Leadership<R> current = leadership;

@@ -78,11 +78,7 @@ final class OwnFolder {
                 // Any other folder may have the only copy of some other cluster's data.
                 boolean isOwnPast = origin.isBlank() || env.self().role() == Role.STORE;
                 if (isInUse || !isOwnPast) {
-                    throw new DiskException(
-                            "this folder holds another history than the other voters of "
-                                    + env.self().group()
-                                    + ", such as another cluster's: put the right one in its place, or an empty one",
-                            null);
+                    throw strangeness();
                 }
                 LOG.warn("This folder is from before a restore or an upgrade. Its contents will be fetched afresh.");
                 emptying = true;
@@ -92,6 +88,22 @@ final class OwnFolder {
                 }));
             }
         }
+    }
+
+    /** Stops the node, whose commits have parted from the other members'. A store's next start fetches theirs. */
+    void disown() {
+        if (env.self().role() == Role.STORE) {
+            Origin.erase(env.disk());
+        }
+        throw strangeness();
+    }
+
+    private DiskException strangeness() {
+        return new DiskException(
+                "this folder holds another history than the other voters of "
+                        + env.self().group()
+                        + ", as that of another cluster or of a copy does: put the right one in its place, or an empty one",
+                null);
     }
 
     private void join(List<Long> history, Runnable onJoined) {

@@ -1,9 +1,12 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
+import io.freshet.consensus.storage.Reigns;
 import io.freshet.core.codec.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** What one member of a group sends another. */
 sealed interface PeerMessage {
@@ -27,9 +30,19 @@ sealed interface PeerMessage {
     @Tag(4)
     record Survey(long id) implements PeerMessage {}
 
-    /** The term and the last entry that the member had on disk at some time after the survey arrived. */
+    /** The term and the last entry that the member had on disk at some time after the survey arrived, with its log's leaderships and what it had applied. */
     @Tag(5)
-    record Report(long id, int term, LogPosition last) implements PeerMessage {}
+    record Report(
+            long id,
+            int term,
+            LogPosition last,
+            Reigns reigns,
+            @Nullable Bookmark applied) implements PeerMessage {
+        /** Whether this log holds all that the other member has applied. */
+        boolean holds(Report other) {
+            return other.applied == null || reigns.leadThrough(other.applied, last.index());
+        }
+    }
 
     /** The sender has stopped leading this term. If it can't hear, the others would otherwise wait out its silence too. */
     @Tag(6)

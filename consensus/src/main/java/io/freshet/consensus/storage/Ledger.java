@@ -1,9 +1,9 @@
 package io.freshet.consensus.storage;
 
-import io.freshet.runtime.config.Role;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.runtime.disk.SegmentLog.Page;

@@ -24,7 +24,12 @@ public record Reigns(List<Reign> latest) {
                 Stream.concat(kept, Stream.of(new Reign(id, entry.index()))).toList());
     }
 
-    /** Whether the log, which has been applied up to this index, leads through the bookmark. */
+    /** The end of a log that has been through a leadership, and has been applied up to this index. */
+    public Bookmark at(long applied) {
+        return new Bookmark(latest.getLast().id(), applied);
+    }
+
+    /** Whether the log, which ends at this index, leads through the bookmark. */
     public boolean leadThrough(Bookmark bookmark, long applied) {
         long end = applied;
         for (Reign reign : latest.reversed()) {

@@ -1,6 +1,5 @@
 package io.freshet.controller.client;
 
-import io.freshet.core.codec.Codec;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Stamp;
@@ -8,6 +7,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Codec;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;

@@ -52,7 +52,8 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
             List<Long> existing = members.getLast().run().views().stream()
                     .filter(view -> catalog.view(view).isPresent())
                     .toList();
-            boolean superseded = existing.stream().allMatch(view -> givenUp.contains(view) || inNewerGroups.contains(view));
+            boolean superseded =
+                    existing.stream().allMatch(view -> givenUp.contains(view) || inNewerGroups.contains(view));
             // Groups are merged and split whole, so a view that is in a newer group without the others was evicted,
             // whether or not a worker remembers that.
             Predicate<Long> hasLeft = view -> givenUp.contains(view) || (!superseded && inNewerGroups.contains(view));

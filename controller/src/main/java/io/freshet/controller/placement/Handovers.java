@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+
 /**
  * When a run that has been replaced is stopped: once the leases are in other hands. A run with long steps never draws level
  * with a holder that keeps moving, so after a while the holder is stopped for it.

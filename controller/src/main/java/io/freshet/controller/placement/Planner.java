@@ -254,7 +254,9 @@ public final class Planner {
 
         /** An earlier leader may have been keeping its groups apart, so they stay so for as long as it would have. */
         private boolean isMergeable(Group group) {
-            return !group.isBroken() && group.stepMicros() < SLOW_STEP_MICROS && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
+            return !group.isBroken()
+                    && group.stepMicros() < SLOW_STEP_MICROS
+                    && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
         }
 
         private boolean needsNewShards(Group group, Moment latest) {

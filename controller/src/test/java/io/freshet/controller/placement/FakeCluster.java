@@ -1,7 +1,5 @@
 package io.freshet.controller.placement;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
@@ -21,9 +19,11 @@ import io.freshet.runtime.config.NodeSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A planner, and workers that fill any run in a fixed time and take leases when they are told to. */
@@ -165,7 +165,13 @@ final class FakeCluster {
             return RangeReport.of(run.id(), Phase.BROKEN, "memory");
         }
         boolean leased = isFilled(run) && holderOfGroup.getOrDefault(run.group(), Run.NONE) == run.id();
-        return new RangeReport(run.id(), isFilled(run) ? Phase.READY : Phase.FILLING, leased, null, null, evicting.contains(run.id()) ? List.of(slowView) : List.of());
+        return new RangeReport(
+                run.id(),
+                isFilled(run) ? Phase.READY : Phase.FILLING,
+                leased,
+                null,
+                null,
+                evicting.contains(run.id()) ? List.of(slowView) : List.of());
     }
 
     private boolean isFilled(Run run) {

@@ -1,7 +1,9 @@
 package io.freshet.controller.placement;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class SlowViewsTest {
     private static final long PLAIN = 10;
     private static final long SLOW = 11;

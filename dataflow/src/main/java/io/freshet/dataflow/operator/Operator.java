@@ -1,8 +1,8 @@
 package io.freshet.dataflow.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.dataflow.batch.Chunk;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A step of a dataflow, which takes changes and passes its own to its readers. */
 public abstract class Operator {

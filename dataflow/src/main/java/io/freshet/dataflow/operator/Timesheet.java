@@ -2,6 +2,7 @@ package io.freshet.dataflow.operator;
 
 import java.util.Arrays;
 import java.util.function.LongSupplier;
+
 /** Says which of a range's operators has had the thread, and for how long, since the step began. */
 public final class Timesheet {
     /** Stands for the time between operators, and for work that the range does for all of them. */

@@ -25,9 +25,10 @@ class ForgettingSimulationTest {
     private final Scenario scenario = new Scenario(
             3,
             1,
-            config -> config.withSetting("consensus.checkpoint_bytes", 4000).withNodes(config.nodes().stream()
-                    .filter(node -> node.role() != Role.STORE || node.shard() == 1)
-                    .toList()));
+            config -> config.withSetting("consensus.checkpoint_bytes", 4000)
+                    .withNodes(config.nodes().stream()
+                            .filter(node -> node.role() != Role.STORE || node.shard() == 1)
+                            .toList()));
     private final Simulation sim = scenario.sim;
     private final SqlGateways sql = new SqlGateways(scenario);
     private final List<SimNode> source = nodes(sim.config().sourceVoters("a"));
@@ -105,10 +106,30 @@ class ForgettingSimulationTest {
         List<SimDisk.Copy> old = copies(stores);
         insert(10);
         workers().forEach(SimNode::pause);
-        sim.after(
-                ofSeconds(secondsWithoutController),
-                sim.network().cutUntilRun((from, to) -> from.startsWith("controller") && to.startsWith("store")));
+        sim.network().cut((from, to) -> from.startsWith("controller") && to.startsWith("store"));
+        sim.after(ofSeconds(secondsWithoutController), sim.network()::heal);
         putBack(stores, old);
+        assertNothingOlderIsShown("210");
+    }
+
+    @Test
+    void aShardThatLosesTwoDisksShowsNoOlderFrontierThoughTheControllerSawNoLaterOne() {
+        SimNode lagging = stores.stream()
+                .filter(store -> !status(store).leader())
+                .findFirst()
+                .orElseThrow();
+        sim.network().cut((from, to) -> from.startsWith("store") && to.startsWith("controller"));
+        sim.runFor(ofMillis(200));
+        lagging.kill();
+        insert(10);
+        workers().forEach(SimNode::pause);
+        stores.forEach(SimNode::kill);
+        stores.stream()
+                .filter(store -> !store.equals(lagging))
+                .forEach(store -> store.disk().wipe());
+        nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::restart);
+        sim.network().heal();
+        stores.forEach(SimNode::restart);
         assertNothingOlderIsShown("210");
     }
 

@@ -1,14 +1,16 @@
 package io.freshet.e2e.simulation;
 
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.Simulation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.freshet.runtime.config.Role;
+
 /** Data and definitions that a group could not hold. The simulation fails if a node throws. */
 class OversizeSimulationTest {
     private static final long RESERVE_BYTES = 1 << 20;

@@ -1,8 +1,5 @@
 package io.freshet.store.publish;
 
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -11,10 +8,13 @@ import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;
 import io.freshet.store.rows.RowDigest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -58,8 +58,8 @@ public final class Publisher {
                     .mapToLong(ViewRef::id)
                     .toArray();
             if (ids.length > 0) {
-                shards.add(
-                        new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom, this::evict));
+                shards.add(new ShardPublisher(
+                        env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom, this::evict));
             }
         }
         this.watch = env.onMembership(() -> leaveOldHomes(views));

@@ -1,6 +1,5 @@
 package io.freshet.store.publish;
 
-import java.util.function.LongPredicate;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

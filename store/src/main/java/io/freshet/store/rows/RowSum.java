@@ -1,8 +1,8 @@
 package io.freshet.store.rows;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 

@@ -73,7 +73,12 @@ final class Audit {
                         piece.to());
             }
             case Result.OutOfOrder _ -> refusals(Refusal.OUT_OF_ORDER).increment();
-            case Result.Applied _, Result.AlreadyApplied _, Result.Granted _, Result.Contested _, Result.NoRoom _, Result.Unfit _ -> {}
+            case Result.Applied _,
+                    Result.AlreadyApplied _,
+                    Result.Granted _,
+                    Result.Contested _,
+                    Result.NoRoom _,
+                    Result.Unfit _ -> {}
         }
     }
 

@@ -4,7 +4,6 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.store.RestoreMarks;
@@ -61,7 +60,11 @@ public final class Leadership implements ShardListener {
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
-        this.awaitsController = group.followsOutage();
+        this.awaitsController = group.memory() != ReplicatedGroup.Memory.UNBROKEN;
+        if (group.memory() == ReplicatedGroup.Memory.LOST) {
+            // The controller's bookmark may be a few steps behind what readers have seen.
+            this.restoreMarks.add(RestoreMarks.ofLoss(group.bookmark()));
+        }
     }
 
     /** The term is over. The group closes the sessions. */
@@ -73,8 +76,7 @@ public final class Leadership implements ShardListener {
         if (isSealed()) {
             return holdUntilReopened(link);
         }
-        PublisherSession session = new PublisherSession(
-                this, link, audit, room, publishers::remove);
+        PublisherSession session = new PublisherSession(this, link, audit, room, publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
         return session;

@@ -6,16 +6,12 @@ import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Publishing.Standing;
 import io.freshet.store.protocol.Result;
-import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.shard.Lease;
 import io.freshet.store.shard.StoredView;
-import io.freshet.store.shard.ViewDirectory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

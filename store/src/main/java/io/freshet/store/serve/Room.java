@@ -4,6 +4,9 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Result;
+import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.shard.StoredView;
 import io.freshet.store.shard.ViewDirectory;
 import java.util.Arrays;
@@ -13,9 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import io.freshet.store.protocol.Result;
-import io.freshet.store.protocol.ViewDelta;
-import io.freshet.store.protocol.Command;
+
 /** What a leader refuses before it reaches the log, because the voters could not hold it. Shrinking always passes. */
 final class Room {
     /** A command is its rows and a little more. */

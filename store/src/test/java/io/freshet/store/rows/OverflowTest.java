@@ -1,12 +1,14 @@
 package io.freshet.store.rows;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class OverflowTest {
     private static final long HUGE = Long.MAX_VALUE - 5;
 
