@@ -8,8 +8,8 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.LazyRows;
 import io.freshet.mirror.contents.Query;
-import io.freshet.mirror.contents.StreamedRows;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
@@ -105,7 +105,7 @@ record Read(
     private void run(Query query, Moment moment) {
         var _ = query.run(env, () -> !answer.isDone()).whenComplete((rows, failure) -> {
             if (failure == null) {
-                answer.complete(new ViewRows(moment, rows, StreamedRows.heapBytes(rows)));
+                answer.complete(new ViewRows(moment, rows, LazyRows.heapBytes(rows)));
             } else {
                 answer.completeExceptionally(failure);
             }

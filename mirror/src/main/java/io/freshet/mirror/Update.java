@@ -2,7 +2,7 @@ package io.freshet.mirror;
 
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
-import io.freshet.mirror.contents.StreamedRows;
+import io.freshet.mirror.contents.LazyRows;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +40,16 @@ public final class Update {
         return arrivedNanos;
     }
 
-    /** How much of the heap its changes take. Those of a very big update are read from disk when they are asked for. */
+    /** How much of the heap its changes take. Those of a very big update are read from disk, or filtered, when they are asked for. */
     public long heapBytes() {
-        return StreamedRows.heapBytes(changes);
+        return LazyRows.heapBytes(changes);
     }
 
     public boolean isStreamed() {
-        return changes instanceof StreamedRows;
+        return changes instanceof LazyRows;
     }
 
-    /** Each changed row once, in batches of modest size. None is empty, but for later ones of a {@linkplain #isStreamed streamed} update. */
+    /** Each changed row once, in batches of modest size. None is empty, but for those of a {@linkplain #isStreamed streamed} update. */
     public List<RowBatch> changes() {
         return changes;
     }

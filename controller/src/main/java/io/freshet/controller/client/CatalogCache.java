@@ -1,5 +1,7 @@
 package io.freshet.controller.client;
 
+import io.freshet.plan.access.ScramVerifier;
+import java.nio.charset.StandardCharsets;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.CodecException;
 import io.freshet.plan.Catalog;
@@ -19,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's copy of the catalog. It is also kept on disk, so that a gateway that starts while the controller is out
- * of reach can pass writes on. The file can be lost or damaged at no other cost.
+ * of reach can pass the first user's writes on. The file can be lost or damaged at no other cost. It may be of any age, so
+ * nobody's password or privileges are taken from it.
  */
 final class CatalogCache {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);
@@ -38,7 +41,7 @@ final class CatalogCache {
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile Catalog current;
     private volatile boolean known;
-    private boolean confirmed;
+    private volatile boolean confirmed;
     private boolean saving;
 
     CatalogCache(Env env, Consumer<Catalog> listener) {
@@ -56,6 +59,11 @@ final class CatalogCache {
     /** False while there is neither a saved copy nor word from the controller. */
     boolean isKnown() {
         return known;
+    }
+
+    /** Whether the controller has sent one since this process started. */
+    boolean isConfirmed() {
+        return confirmed;
     }
 
     void replace(Catalog catalog) {
@@ -98,7 +106,7 @@ final class CatalogCache {
         byte[] snapshot = SNAPSHOT.encode(catalog.snapshot());
         try (DiskFile file = env.disk().open(DRAFT)) {
             file.truncate(0);
-            file.write(0, ByteBuffer.wrap(SAVED.encode(new Saved(checksum(snapshot), snapshot))));
+            file.write(0, ByteBuffer.wrap(SAVED.encode(new Saved(checksum(env, snapshot), snapshot))));
             file.sync();
             env.disk().rename(DRAFT, FILE);
         } catch (DiskException e) {
@@ -115,10 +123,10 @@ final class CatalogCache {
         if (hasFolder(env) && env.disk().exists(FILE)) {
             try (DiskFile file = env.disk().open(FILE)) {
                 Saved saved = SAVED.decode(file.read(0, Math.toIntExact(file.size())));
-                if (saved.checksum() == checksum(saved.snapshot())) {
+                if (saved.checksum() == checksum(env, saved.snapshot())) {
                     return Optional.of(Catalog.of(SNAPSHOT.decode(saved.snapshot())));
                 }
-                LOG.warn("Ignoring the saved copy of the catalog, whose checksum is wrong");
+                LOG.warn("Ignoring the saved copy of the catalog, which is damaged, or not this cluster's or this release's");
             } catch (DiskException | CodecException e) {
                 LOG.warn("Ignoring the saved copy of the catalog: {}", e.getMessage());
             }
@@ -126,8 +134,10 @@ final class CatalogCache {
         return Optional.empty();
     }
 
-    private static long checksum(byte[] bytes) {
+    /** It differs between clusters, so that no write is ever planned for another cluster's table. */
+    private static long checksum(Env env, byte[] bytes) {
         CRC32C crc = new CRC32C();
+        crc.update(ScramVerifier.hmac(env.config().secret().getBytes(StandardCharsets.UTF_8), FILE));
         crc.update(bytes);
         return crc.getValue();
     }

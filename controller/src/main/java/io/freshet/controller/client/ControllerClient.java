@@ -67,6 +67,11 @@ public final class ControllerClient {
         return cache.isKnown();
     }
 
+    /** False until the controller has sent a catalog. A saved one may lack any change, even one that was acknowledged here. */
+    public boolean isCatalogConfirmed() {
+        return cache.isConfirmed();
+    }
+
     /** Whether the controller's leader has been heard from in the last half second or so. */
     public boolean isConnected() {
         return clock.isFresh();

@@ -19,7 +19,8 @@ class ArgumentsTest {
                                 .query("EXECUTE p('a'::text || 'b', ARRAY['DE'], '7', NULL, NULL)")
                                 .query("EXECUTE p('USD', NULL, false, NULL, NULL)")
                                 .query("EXECUTE p('USD', NULL, '1'::text, NULL, NULL)")
-                                .await("ZZZZZ")),
+                                .query("EXECUTE p('USD', NULL, generate_series(1, 2), NULL, NULL)")
+                                .await("ZZZZZZ")),
                 script(
                         "an interval is read by the fields of its column or cast",
                         w -> w.query("CREATE TABLE orders.spans (id int PRIMARY KEY, a interval hour, b interval year)")

@@ -24,6 +24,7 @@ public final class Job {
     private final Claim memory = new Claim();
     private long turnStart;
     private final List<Consumer<SqlError>> commits = new ArrayList<>(0);
+    private final List<Runnable> afterFailure = new ArrayList<>(0);
     private boolean committed;
 
     public Job(Env env) {
@@ -71,9 +72,9 @@ public final class Job {
         return wait;
     }
 
-    /** Runs the work here if it is light, and otherwise on another thread. */
+    /** Runs work that is known to be heavy on another thread, and other work as {@link #evaluate} does. */
     public <T> CompletableFuture<T> compute(boolean heavy, Supplier<T> work) {
-        return heavy ? offload(work) : CompletableFuture.completedFuture(Allowance.within(work));
+        return heavy ? offload(work) : evaluate(work);
     }
 
     /** Runs work that evaluates expressions here, or if that proves heavy, again on another thread. */
@@ -102,6 +103,16 @@ public final class Job {
     /** Has a cancellation passed on to a commit, which can't just be left: its caller waits until it has been stopped. */
     public void onCancel(Consumer<SqlError> stop) {
         commits.add(stop);
+    }
+
+    /** Keeps what to do if the job ends with an error. */
+    public void ifFailed(Runnable cleanUp) {
+        afterFailure.add(cleanUp);
+    }
+
+    /** Its owner calls this once it has ended with an error. */
+    public void failed() {
+        afterFailure.forEach(Runnable::run);
     }
 
     /** Notes that the job has committed a change, so that no later failure may pass for a rollback. */

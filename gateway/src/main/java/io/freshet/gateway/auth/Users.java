@@ -57,12 +57,22 @@ public final class Users {
                 : new Account(new User(Roles.FIRST_USER.id(), name), ScramVerifier.of(password, salt(name)));
     }
 
-    /** The account of this name, which another gateway may only just have made. */
+    /**
+     * The account of this name, which another gateway may only just have made. Until the controller has been heard
+     * from, only the first user has one, since no change to the catalog affects that. Other names get 57P03.
+     */
     public CompletableFuture<Account> find(Cluster cluster, Job job, String name) {
-        Account known = account(cluster.catalog(), name);
-        return known.user.role() != NO_ROLE
-                ? CompletableFuture.completedFuture(known)
-                : cluster.catchUp(job).thenApply(catalog -> account(catalog, name));
+        return cluster.awaitFirstCatalog(job).thenCompose(_ -> {
+            if (!cluster.controller().isCatalogConfirmed() && !name.equals(Roles.FIRST_USER.name())) {
+                throw new SqlException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "this gateway has not reached the controller since it started, so it can't check roles");
+            }
+            Account known = account(cluster.catalog(), name);
+            return known.user.role() != NO_ROLE
+                    ? CompletableFuture.completedFuture(known)
+                    : cluster.catchUp(job).thenApply(catalog -> account(catalog, name));
+        });
     }
 
     Account account(Catalog catalog, String name) {

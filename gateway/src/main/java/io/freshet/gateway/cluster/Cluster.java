@@ -6,8 +6,10 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.limit.ConnectionLimit;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.query.FailingRows;
@@ -40,6 +42,8 @@ public final class Cluster {
     private static final long FRESH_MILLIS = 1000;
 
     private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration START_POLL = Duration.ofMillis(20);
 
     private final Env env;
     private final ControllerClient controller;
@@ -50,6 +54,7 @@ public final class Cluster {
     private final FailingRows failingRows = new FailingRows(this);
     private final long maxConnections;
     private final long historyBase;
+    private final long startedAt;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
     private final Map<Long, CaptureClient> captures = new HashMap<>();
@@ -67,13 +72,14 @@ public final class Cluster {
             TransactionIds transactionIds) {
         this.transactionIds = transactionIds;
         this.env = env;
+        this.startedAt = env.nanoTime();
         this.controller = controller;
         this.mirror = mirror;
         this.followed = new FollowedTables(controller.catalog());
         this.meters = meters;
         this.throttle = throttle;
         this.historyBase = env.config().get(ClusterSetting.HISTORY_BASE);
-        this.maxConnections = env.config().get(ClusterSetting.GATEWAY_MAX_CONNECTIONS);
+        this.maxConnections = ConnectionLimit.of(env.config()).served();
     }
 
     public Env env() {
@@ -108,6 +114,14 @@ public final class Cluster {
         return controller.isConnected()
                 ? job.await(controller.refreshCatalog()).exceptionally(_ -> catalog())
                 : CompletableFuture.completedFuture(catalog());
+    }
+
+    /** Waits for the controller's first word, though only until this gateway has run for a little while. */
+    public CompletableFuture<Done> awaitFirstCatalog(Job job) {
+        return Futures.repeat(
+                () -> controller.isCatalogConfirmed() || env.nanoTime() - startedAt > START_PATIENCE.toNanos()
+                        ? Futures.stop()
+                        : Futures.againAfter(job.sleep(START_POLL)));
     }
 
     /**

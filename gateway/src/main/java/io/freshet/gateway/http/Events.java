@@ -18,6 +18,9 @@ final class Events implements UpdateFormat {
     private final JsonRows rows;
     private boolean cutShort;
 
+    /** The first piece of the present streamed update that has a row, or -1. Such an update is encoded for one reader, in order. */
+    private int firstFilled;
+
     Events(ViewDef view) {
         this.rows = new JsonRows(view.columns());
     }
@@ -39,8 +42,12 @@ final class Events implements UpdateFormat {
         int start = text.length();
         if (piece < update.changes().size()) {
             RowReader row = new RowReader();
-            for (RowBatch.Cursor change = update.changes().get(piece).cursor(); change.next(); ) {
-                text.append(piece == 0 && text.length() == start ? "" : ",");
+            RowBatch batch = update.changes().get(piece);
+            firstFilled = piece == 0 ? -1 : firstFilled;
+            firstFilled = firstFilled < 0 && !batch.isEmpty() ? piece : firstFilled;
+            boolean opens = piece == (update.isStreamed() ? firstFilled : 0);
+            for (RowBatch.Cursor change = batch.cursor(); change.next(); ) {
+                text.append(opens && text.length() == start ? "" : ",");
                 text.append("{\"diff\":").append(change.diff()).append(",\"row\":");
                 rows.append(row.wrap(change), text).append('}');
             }

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.net.Output;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One client's connection. Request bodies mean nothing here, and are dropped as they arrive. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED = 128;
+    private static final int BYTES_PER_HEADER = 160;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     /** How long a request may wait, say for a view that is filling, before its answer starts. */
@@ -38,6 +41,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Output body;
     private final BiFunction<Job, Exchange, CompletableFuture<Done>> server;
     private final Queue<HttpRequest> waiting = new ArrayDeque<>(2);
+    private final Claim memory = new Claim();
+    private long waitingBytes;
     private @Nullable Job running;
     private Timer timer;
 
@@ -52,12 +57,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
         if (message instanceof HttpRequest request) {
-            waiting.add(request);
-            if (waiting.size() > MAX_PIPELINED) {
+            long bytes = waitingBytes + weight(request);
+            // Nobody has proved who is asking, so what waits here must stay small.
+            if (waiting.size() == MAX_PIPELINED || bytes > Claim.SMALL_BYTES || !memory.tryResize(bytes)) {
                 close();
+                return;
             }
+            waitingBytes = bytes;
+            waiting.add(request);
             next();
+            channel.config().setAutoRead(waiting.isEmpty());
         }
+    }
+
+    private static long weight(HttpRequest request) {
+        long bytes = request.uri().length();
+        for (Map.Entry<String, String> header : request.headers()) {
+            bytes += BYTES_PER_HEADER
+                    + header.getKey().length()
+                    + header.getValue().length();
+        }
+        return bytes;
     }
 
     private void next() {
@@ -67,6 +87,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Job job = new Job(env);
         running = job;
         Exchange exchange = new Exchange(channel, waiting.remove(), body);
+        channel.config().setAutoRead(waiting.isEmpty());
         timer.cancel();
         timer = env.schedule(ANSWER_TIMEOUT, () -> {
             if (!exchange.hasBegun()) {
@@ -81,6 +102,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 .thenCompose(_ -> body.room(job));
         Futures.onDone(answered, () -> {
             job.memory().close();
+            waitingBytes -= weight(exchange.request());
+            memory.tryResize(waitingBytes);
             finish();
         });
     }
@@ -106,6 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         timer.cancel();
+        memory.close();
         if (running != null) {
             running.cancel(DISCONNECTED);
         }

@@ -7,9 +7,9 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.rows.ComputedRows;
 import io.freshet.gateway.rows.JsonRows;
 import io.freshet.gateway.rows.RowCursor;
-import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.FeedWriter;
 import io.freshet.gateway.subscribe.Feeds;
@@ -44,21 +44,22 @@ final class ViewRoutes {
                             .name(job, user, List.of(request.view()), read)
                             .thenApply(rows -> new Contents(request.view(), rows));
                 })
-                .thenCompose(contents -> send(job, exchange, contents));
+                .thenCompose(contents -> send(job, exchange, contents, user));
     }
 
-    private CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents) {
+    private CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents, User user) {
         job.memory().add(contents.rows.ownBytes());
         Output body = exchange.begin(Exchange.JSON);
         JsonRows format = new JsonRows(contents.view.columns());
         // Between rows this holds what goes before the next one: at first the opening, and then a comma.
-        StringBuilder text = Json.openArray("rows", describe(contents));
-        return new RowCursor(RowSource.of(contents.rows.rows()))
+        StringBuilder text = Json.openArray("rows", describe(contents, user));
+        return new RowCursor(new ComputedRows(contents.rows.rows()))
                 .read(
                         job,
                         RowCursor.ALL,
                         row -> {
-                            ByteBufUtil.writeUtf8(body.buffer(), format.append(row, text));
+                            ByteBufUtil.writeUtf8(
+                                    body.bufferFor(row, contents.view.columns().size()), format.append(row, text));
                             text.setLength(0);
                             text.append(',');
                         },
@@ -69,11 +70,11 @@ final class ViewRoutes {
                 });
     }
 
-    private StringBuilder describe(Contents contents) {
+    private StringBuilder describe(Contents contents, User user) {
         Moment moment = contents.rows.moment();
         StringBuilder text = Json.open(moment.frontier(), new StringBuilder());
         text.append(",\"lag_ms\":").append(cluster.controller().lagMillis(moment));
-        Lag.ifStalled(cluster, contents.view, moment)
+        Lag.ifStalled(cluster, user, contents.view, moment)
                 .ifPresent(lag -> JsonText.appendString(lag.waitingFor(), text.append(",\"waiting_for\":")));
         return text;
     }

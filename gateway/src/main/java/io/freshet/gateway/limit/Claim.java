@@ -7,14 +7,19 @@ import io.freshet.core.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * One holder's part of the memory that all of a gateway's clients share, which is a third of the heap. A small claim
- * always succeeds and touches nothing shared, so greedy clients can't make ordinary ones fail or wait.
+ * One holder's part of the memory that all of a gateway's clients share, which is a third of the heap. Small claims
+ * may go on into a reserve, so greedy clients can't make ordinary ones fail or wait. A tiny one is part of what its
+ * connection is planned to take: it always succeeds, and touches nothing shared.
  */
 public final class Claim implements AutoCloseable {
-    /** The most that all claims together may hold. */
+    /** The most that all claims together may hold, but for the reserve. */
     public static final long SHARED_BYTES = Heap.BYTES / 3;
 
-    private static final long FREE_BYTES = 256 << 10;
+    /** The most that a claim on the reserve may hold. */
+    public static final long SMALL_BYTES = 256 << 10;
+
+    private static final long RESERVE_BYTES = Heap.BYTES / 8;
+    private static final long FREE_BYTES = 8 << 10;
     private static final AtomicLong TAKEN = new AtomicLong();
 
     private long bytes;
@@ -28,10 +33,9 @@ public final class Claim implements AutoCloseable {
     /** Claims this much in all, if there is room. Shrinking never fails. */
     public synchronized boolean tryResize(long wanted) {
         long more = counted(wanted) - counted(bytes);
+        long most = SHARED_BYTES + (wanted <= SMALL_BYTES ? RESERVE_BYTES : 0);
         if (more > 0
-                && (closed
-                        || TAKEN.getAndUpdate(taken -> taken + (taken + more > SHARED_BYTES ? 0 : more)) + more
-                                > SHARED_BYTES)) {
+                && (closed || TAKEN.getAndUpdate(taken -> taken + (taken + more > most ? 0 : more)) + more > most)) {
             return false;
         }
         if (more < 0) {
@@ -47,9 +51,24 @@ public final class Claim implements AutoCloseable {
      * @throws SqlException 53200 if others hold too much for now, and 54000 if it would never fit
      */
     public synchronized void add(long more) {
-        if (!tryResize(bytes + more)) {
-            throw refusal(bytes + more);
+        resize(bytes + more);
+    }
+
+    /** Claims this much in all, or fails as {@link #add} does. */
+    public synchronized void resize(long wanted) {
+        if (!tryResize(wanted)) {
+            throw refusal(wanted);
         }
+    }
+
+    /** Claims at least this much in all, if there is room. */
+    public synchronized boolean tryGrowTo(long least) {
+        return tryResize(Math.max(bytes, least));
+    }
+
+    /** Claims at least this much in all, or fails as {@link #add} does. */
+    public synchronized void growTo(long least) {
+        resize(Math.max(bytes, least));
     }
 
     /** The error for a claim of this size that has failed. */

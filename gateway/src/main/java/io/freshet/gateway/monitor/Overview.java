@@ -35,6 +35,7 @@ public record Overview(
     static Overview of(Sample sample, Catalog catalog, User user) {
         List<ViewState> views = sample.views().stream()
                 .filter(state -> user.mayRead(catalog, state.view().id()))
+                .map(state -> state.seenBy(user, catalog))
                 .toList();
         List<String> sources = user.sources(catalog);
         boolean seesAll = user.isSuperuser(catalog);
@@ -45,6 +46,7 @@ public record Overview(
                 views,
                 sample.sources().stream()
                         .filter(source -> sources.contains(source.name()))
+                        .map(source -> source.seenBy(user, catalog))
                         .toList(),
                 seesAll ? sample.nodes() : List.of(),
                 seesAll ? sample.leases() : List.of(),

@@ -1,5 +1,7 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.gateway.auth.User;
+import io.freshet.plan.Catalog;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
@@ -39,6 +41,21 @@ public record SourceState(
             @Nullable String server,
             @Nullable Long behindBytes,
             @Nullable Long slotBytes) {}
+
+    /** Only a superuser learns where PostgreSQL's servers are. */
+    SourceState seenBy(User user, Catalog catalog) {
+        if (capture == null || user.isSuperuser(catalog)) {
+            return this;
+        }
+        String trouble = capture.trouble == null ? null : user.sees(catalog, capture.trouble);
+        return new SourceState(
+                name,
+                head,
+                rate,
+                reachable,
+                replicas,
+                new Capture(capture.state, trouble, null, capture.behindBytes, capture.slotBytes));
+    }
 
     /** A PostgreSQL source, whose status is null if the capture nodes don't answer. */
     static SourceState ofFollowed(String name, @Nullable SourceStatus status, HeadHistory heads) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.net;
 
+import io.freshet.gateway.limit.ConnectionLimit;
 import io.freshet.runtime.real.NettyEnv;
 import io.freshet.runtime.real.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
@@ -42,6 +43,7 @@ public final class Listener {
 
     private final List<Server> servers;
     private final AtomicInteger connections;
+    private final long mostConnections;
     private final ChannelFuture bound;
     private final Set<Channel> clients = ConcurrentHashMap.newKeySet();
     private final NettyEnv env;
@@ -53,6 +55,7 @@ public final class Listener {
     public Listener(NettyEnv env, int port, List<Server> servers, AtomicInteger connections) {
         this.servers = List.copyOf(servers);
         this.connections = connections;
+        this.mostConnections = ConnectionLimit.of(env.config()).accepted();
         this.env = env;
         env.onMembership(this::followMembership);
         followMembership();
@@ -123,11 +126,16 @@ public final class Listener {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             Channel client = (Channel) accepted;
-            if (draining || shedding) {
+            if (draining || shedding || connections.get() >= mostConnections) {
                 client.unsafe().closeForcibly();
                 return;
             }
             clients.add(client);
+            connections.incrementAndGet();
+            var _ = client.closeFuture().addListener(_ -> {
+                connections.decrementAndGet();
+                clients.remove(client);
+            });
             Server server = servers.get(next);
             next = (next + 1) % servers.size();
             client.config().setOption(ChannelOption.TCP_NODELAY, true);
@@ -136,11 +144,6 @@ public final class Listener {
             client.pipeline().addLast(new ChannelInitializer<Channel>() {
                 @Override
                 protected void initChannel(Channel channel) {
-                    connections.incrementAndGet();
-                    var _ = channel.closeFuture().addListener(_ -> {
-                        connections.decrementAndGet();
-                        clients.remove(channel);
-                    });
                     server.setUp.accept(channel);
                     channel.pipeline().addLast(new CloseOnFailure());
                 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Output {
     private static final int FLUSH_BYTES = 64 << 10;
     private static final int BIG_ROW_BYTES = 128 << 10;
+    private static final int MOST_HELD_BYTES = 16 << 20;
     private static final int FIRST_CAPACITY = 256;
 
     /** How long a closing connection waits for a client that has stopped reading. */
@@ -27,8 +28,10 @@ public final class Output {
     private final Function<ByteBuf, Object> framing;
     private final Signal writable = new Signal();
     private @Nullable ByteBuf buffer;
+    private long flushes;
+    private boolean holding;
 
-    /** For the big rows that the client has yet to take. */
+    /** For the big rows that the client has yet to take, and for the full buffers of one that has stopped reading. */
     private @Nullable Claim unsent;
 
     public Output(Channel channel) {
@@ -50,15 +53,28 @@ public final class Output {
     public ByteBuf bufferFor(RowReader row, int columns) {
         int bytes = row.start(columns) - row.start(0);
         if (bytes >= BIG_ROW_BYTES) {
-            if (unsent == null) {
-                Claim claim = new Claim();
-                var _ = channel.closeFuture().addListener(_ -> claim.close());
-                unsent = claim;
-            }
             // As text a value may be twice as long.
-            unsent.add(2L * bytes);
+            unsent().add(2L * bytes);
         }
         return buffer();
+    }
+
+    /** Appends the rest of a message that has been begun. If the gateway has no room for it, the client is cut off. */
+    public void finishMessage(byte[] message, int from) {
+        if (channel.isActive() && unsent().tryResize(message.length - from)) {
+            buffer().writeBytes(message, from, message.length - from);
+        } else {
+            drop();
+        }
+    }
+
+    private Claim unsent() {
+        if (unsent == null) {
+            Claim claim = new Claim();
+            var _ = channel.closeFuture().addListener(_ -> claim.close());
+            unsent = claim;
+        }
+        return unsent;
     }
 
     private void releaseIfSent() {
@@ -96,9 +112,21 @@ public final class Output {
         ByteBuf full = buffer;
         buffer = null;
         if (full != null) {
+            flushes++;
+            holding = false;
             var _ = channel.writeAndFlush(framing.apply(full), channel.voidPromise());
             releaseIfSent();
         }
+    }
+
+    /** How often something has been sent. While this stays the same, everything can still be taken back. */
+    public long flushes() {
+        return flushes;
+    }
+
+    /** Until the next flush, lets much more gather before {@link #room} sends it. */
+    public void hold() {
+        holding = true;
     }
 
     public boolean hasRoom() {
@@ -107,11 +135,15 @@ public final class Output {
 
     /** Flushes if much has gathered, and completes when the client can take more. */
     public CompletableFuture<Done> room(Job job) {
-        if (size() >= FLUSH_BYTES) {
+        if (size() >= FLUSH_BYTES && !(holding && size() < MOST_HELD_BYTES && unsent().tryGrowTo(2L * size()))) {
             flush();
         }
         job.checkpoint();
-        return channel.isWritable() ? Futures.done() : writable.await(job);
+        if (channel.isWritable()) {
+            return Futures.done();
+        }
+        unsent().growTo(Claim.SMALL_BYTES);
+        return writable.await(job);
     }
 
     /** The channel's handler calls this when Netty says that the channel's writability has changed. */

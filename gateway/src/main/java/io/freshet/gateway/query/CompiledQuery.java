@@ -99,6 +99,14 @@ public final class CompiledQuery {
         return views;
     }
 
+    /** The conditions that the mirror or a source may apply for it. */
+    public List<Expr> inputFilters() {
+        return placeholders.keySet().stream()
+                .filter(leaf -> leaf.scan instanceof Plan.ViewScan || leaf.scan instanceof Plan.TableScan)
+                .map(Leaf::filter)
+                .toList();
+    }
+
     /** The scan that a placeholder in {@link #plan} stands for. */
     Plan scanOf(Plan placeholder) {
         return placeholders.entrySet().stream()

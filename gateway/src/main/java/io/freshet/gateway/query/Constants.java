@@ -1,11 +1,13 @@
 package io.freshet.gateway.query;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Plan;
+import io.freshet.plan.RowFilter;
 
 /** Gives an execution's parameters and time to code that takes only constants. */
 public final class Constants {
@@ -18,6 +20,17 @@ public final class Constants {
             case Expr.Now now -> new Expr.Literal(Evaluator.compile(now).value(bindings), now.type());
             default -> Evaluator.foldNode(node);
         });
+    }
+
+    /** The same for a filter that the mirror will get. A key that fails does so here, and is not computed again on a loop. */
+    public static Expr fixViewFilter(Expr filter, Bindings bindings) {
+        Expr fixed = fix(filter, bindings);
+        for (RowFilter.Equality equality : RowFilter.of(fixed).equalities()) {
+            if (!(equality.value() instanceof Expr.Literal literal) || literal.value() instanceof Datum.Failure) {
+                Evaluator.compile(equality.value()).value(Bindings.NONE);
+            }
+        }
+        return fixed;
     }
 
     public static Plan fix(Plan plan, Bindings bindings) {

@@ -11,6 +11,7 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.rows.ComputedRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
@@ -113,7 +114,7 @@ final class InputReader {
         FollowedTables followed = new FollowedTables(cluster.catalog());
         for (Input.Table input : tables) {
             TableDef table = input.scan().table();
-            if (followed.isStale(table, IntStream.of(input.columns()))) {
+            if (followed.isAltered(table)) {
                 throw new SqlException(
                         SqlState.UNDEFINED_TABLE,
                         "table " + table.qualifiedName() + " was altered in PostgreSQL as it was read");
@@ -158,7 +159,7 @@ final class InputReader {
                         case Input.View view ->
                             readView(view, at).thenApply(read -> {
                                 job.memory().add(read.ownBytes());
-                                return new Answer(RowSource.of(read.rows()), read.moment());
+                                return new Answer(new ComputedRows(read.rows()), read.moment());
                             });
                         case Input.Table table ->
                             plain(
@@ -166,7 +167,9 @@ final class InputReader {
                                             ? RowSource.of(fromPrimary.getOrDefault(table, List.of()))
                                             : readReplica(table, at.moment()));
                         case Input.Computed relation ->
-                            system.open(job, relation.schema(), relation.name(), values(relation.arguments()))
+                            job.evaluate(() -> values(relation.arguments()))
+                                    .thenCompose(arguments ->
+                                            system.open(job, relation.schema(), relation.name(), arguments))
                                     .thenCompose(rows ->
                                             plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
                         case Input.Values values ->
@@ -179,7 +182,7 @@ final class InputReader {
     }
 
     private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
-        return job.evaluate(() -> Constants.fix(input.filter(), bindings))
+        return job.evaluate(() -> Constants.fixViewFilter(input.filter(), bindings))
                 .thenCompose(filter -> job.await(
                         at == null
                                 ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())

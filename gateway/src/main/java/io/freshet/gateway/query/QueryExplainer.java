@@ -15,6 +15,7 @@ import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Says how a gateway would run a one-off query: its operators, and where each input comes from. */
 public final class QueryExplainer {
@@ -23,16 +24,19 @@ public final class QueryExplainer {
     private final QueryRunner runner;
     private final InputReader reader;
 
-    private QueryExplainer(Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings) {
+    private QueryExplainer(
+            Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings, QueryRunner runner) {
         this.query = query;
         this.bindings = bindings;
-        this.runner = new QueryRunner(job, query, bindings);
+        this.runner = runner;
         this.reader = new InputReader(cluster, job, scope, SystemRows.NONE, query.inputs, bindings, runner.top());
     }
 
-    public static List<String> explain(
+    public static CompletableFuture<List<String>> explain(
             Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings) {
-        return new QueryExplainer(cluster, job, scope, query, bindings).lines();
+        return QueryRunner.of(job, query, bindings)
+                .thenCompose(
+                        runner -> job.offload(new QueryExplainer(cluster, job, scope, query, bindings, runner)::lines));
     }
 
     private List<String> lines() {

@@ -39,7 +39,7 @@ public final class QueryRunner {
     private final long limit;
     private long heldBytes;
 
-    QueryRunner(Job job, CompiledQuery query, Bindings bindings) {
+    private QueryRunner(Job job, CompiledQuery query, Bindings bindings) {
         this.job = job;
         this.query = query;
         this.bindings = bindings;
@@ -47,17 +47,23 @@ public final class QueryRunner {
         this.limit = count(query.limit, Long.MAX_VALUE);
     }
 
+    /** Computes the query's LIMIT and OFFSET. */
+    static CompletableFuture<QueryRunner> of(Job job, CompiledQuery query, Bindings bindings) {
+        return job.evaluate(() -> new QueryRunner(job, query, bindings));
+    }
+
     public static CompletableFuture<Answer> run(
             Cluster cluster, Job job, ReadScope scope, SystemRows system, CompiledQuery query, Bindings bindings) {
         long start = cluster.env().nanoTime();
-        QueryRunner runner = new QueryRunner(job, query, bindings);
         boolean anyRowsWillDo = query.projection != null && query.select.order().isEmpty();
-        return new InputReader(cluster, job, scope, system, query.inputs, bindings, runner.top())
-                .open(anyRowsWillDo ? runner.wanted() : Long.MAX_VALUE)
-                .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
-                    cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
-                    return new Answer(rows, momentOf(inputs));
-                }));
+        return of(job, query, bindings)
+                .thenCompose(runner -> new InputReader(
+                                cluster, job, scope, system, query.inputs, bindings, runner.top())
+                        .open(anyRowsWillDo ? runner.wanted() : Long.MAX_VALUE)
+                        .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
+                            cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
+                            return new Answer(rows, momentOf(inputs));
+                        })));
     }
 
     private long count(Evaluator expression, long ifNull) {
@@ -151,10 +157,12 @@ public final class QueryRunner {
             return CompletableFuture.completedFuture(Rows.cut(rows, offset, limit));
         }
         return Rows.gather(job, rows)
-                .thenCompose(batches -> job.compute(Rows.byteSize(batches) > LIGHT_SORT_BYTES, () -> {
+                .thenCompose(batches -> {
                     job.memory().add(Sorter.memoryFor(batches, query.select.order()));
-                    return Sorter.sort(batches, query.plan.types(), query.select.order(), wanted());
-                }))
+                    return job.compute(
+                            Rows.byteSize(batches) > LIGHT_SORT_BYTES,
+                            () -> Sorter.sort(batches, query.plan.types(), query.select.order(), wanted()));
+                })
                 .thenApply(sorted -> Rows.cut(RowSource.of(sorted), offset, limit));
     }
 

@@ -3,7 +3,6 @@ package io.freshet.gateway.query;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -73,23 +72,13 @@ public final class ReplicaReads implements AutoCloseable {
             ReplicaScan scan = left.next();
             return primary.apply(List.of(scan.atPrimary()))
                     .thenCompose(effects -> digestAtReplica(job, scan).thenApply(then -> {
-                        if (then != digest(effects.getFirst())) {
+                        if (then != effects.getFirst().count()) {
                             throw conflict("table "
                                     + scan.input().scan().table().qualifiedName() + " has changed since it was read");
                         }
                         return true;
                     }));
         });
-    }
-
-    private static long digest(Effect effect) {
-        long sum = 0;
-        for (RowBatch batch : effect.rows()) {
-            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-                sum += Hashing.hash(row.data(), row.offset(), row.length());
-            }
-        }
-        return Hashing.combine(sum, effect.count());
     }
 
     /** The rows are read again, since most transactions never write, and a query may stop before the last row. */

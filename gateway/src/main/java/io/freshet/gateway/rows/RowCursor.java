@@ -25,6 +25,7 @@ public final class RowCursor {
     private final RowReader row = new RowReader();
     private RowBatch.Cursor entry = RowBatch.EMPTY.cursor();
     private long copiesLeft;
+    private long taken;
 
     public RowCursor(RowSource source) {
         this.source = source;
@@ -71,6 +72,7 @@ public final class RowCursor {
         int given = 0;
         for (int bytes = 0; given < limit && bytes < BYTES_PER_ROUND && advance(); given++) {
             copiesLeft--;
+            taken++;
             bytes += entry.length();
             reader.accept(row);
         }
@@ -84,6 +86,11 @@ public final class RowCursor {
             row.wrap(entry);
         }
         return copiesLeft > 0;
+    }
+
+    /** How many rows it has given, which it will not give again. */
+    public long taken() {
+        return taken;
     }
 
     public boolean endless() {

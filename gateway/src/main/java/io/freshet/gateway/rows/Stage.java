@@ -1,8 +1,7 @@
 package io.freshet.gateway.rows;
 
-import io.freshet.core.row.Allowance;
-import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Computation;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.store.rows.Batches;
@@ -16,10 +15,7 @@ abstract class Stage implements RowSource {
     private final RowSource input;
     private final Queue<RowBatch> pieces = new ArrayDeque<>(0);
 
-    /** A batch that proved too heavy for the loop, and then what another thread has made of it. */
-    private @Nullable RowBatch heavy;
-
-    private @Nullable RowBatch made;
+    private final Computation<RowBatch> result = new Computation<>();
 
     Stage(RowSource input) {
         this.input = input;
@@ -30,49 +26,32 @@ abstract class Stage implements RowSource {
 
     @Override
     public final @Nullable RowBatch poll() {
-        if (heavy != null) {
-            RowBatch result = made;
-            heavy = result == null ? heavy : null;
-            made = null;
-            return result;
-        }
-        RowBatch batch = ended() ? null : nextPiece();
-        if (batch == null || batch.isEmpty()) {
-            return batch;
-        }
-        RowBatch result =
-                new Effort().ifLight(() -> Allowance.within(() -> apply(batch))).orElse(null);
-        heavy = result == null ? batch : null;
-        return result;
-    }
-
-    /** A big batch is taken in pieces, between which its reader lets the loop's other clients have a turn. */
-    private @Nullable RowBatch nextPiece() {
         if (pieces.isEmpty()) {
-            RowBatch batch = input.poll();
+            RowBatch batch = ended() ? null : input.poll();
             if (batch == null || batch.isEmpty()) {
                 return batch;
             }
+            // A big batch is taken in pieces, between which its reader lets the loop's other clients have a turn.
             pieces.addAll(Batches.split(batch));
+        } else if (ended()) {
+            return null;
         }
-        return pieces.remove();
+        RowBatch piece = pieces.element();
+        RowBatch made = result.poll(() -> apply(piece));
+        if (made != null) {
+            pieces.remove();
+        }
+        return made;
     }
 
     @Override
     public boolean ended() {
-        return heavy == null && pieces.isEmpty() && input.ended();
+        return pieces.isEmpty() && input.ended();
     }
 
     @Override
     public final CompletableFuture<Done> await(Job job) {
-        RowBatch batch = heavy;
-        if (batch == null) {
-            return input.await(job);
-        }
-        return job.offload(() -> apply(batch)).thenApply(result -> {
-            made = result;
-            return Done.DONE;
-        });
+        return result.isPending() ? result.await(job) : input.await(job);
     }
 
     @Override

@@ -215,13 +215,12 @@ final class Commands {
         }
         int width = open.columns().size();
         RowBatch.Builder rows = RowBatch.builder();
-        long[] taken = {0};
+        session.portals.closeIfRowsAreLost(job, fetch.cursor(), open.cursor());
         CompletableFuture<Long> read = open.cursor()
                 .read(
                         job,
                         fetch.count(),
                         row -> {
-                            taken[0]++;
                             if (!fetch.move()) {
                                 rows.add(1, row.data(), row.start(0), row.start(width) - row.start(0));
                                 Rows.checkMemory(rows.byteSize());
@@ -229,15 +228,9 @@ final class Commands {
                             }
                         },
                         Futures::done);
-        return read.whenComplete((_, failure) -> {
-                    // The client never gets the rows that were taken, and must not read on past the gap.
-                    if (failure != null && taken[0] > 0) {
-                        session.portals.close(fetch.cursor());
-                    }
-                })
-                .thenApply(count -> fetch.move()
-                        ? new Result.Tag("MOVE " + count)
-                        : new Result.Rows(open.columns(), portal.formats, cursor(rows), sent -> "FETCH " + sent));
+        return read.thenApply(count -> fetch.move()
+                ? new Result.Tag("MOVE " + count)
+                : new Result.Rows(open.columns(), portal.formats, cursor(rows), sent -> "FETCH " + sent));
     }
 
     private static RowCursor cursor(RowBatch.Builder rows) {

@@ -72,9 +72,12 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     }
 
     void start() {
-        home.cancelKeys().add(key, () -> {
+        home.cancelKeys().add(key, then -> {
             Session now = session;
-            now.cluster.env().execute(() -> now.cancel(CANCELED));
+            now.cluster.env().execute(() -> {
+                now.cancel(CANCELED);
+                then.run();
+            });
         });
         Backend.backendKey(session.output.buffer(), key.processId(), key.secret());
         session.readyForQuery();
@@ -150,6 +153,12 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     }
 
     private CompletableFuture<Done> serve(Frontend.Request request) {
+        if (request instanceof Frontend.Extended || request instanceof Frontend.Sync) {
+            session.rerun.markIfIdle();
+            session.rerun.record(request);
+        } else {
+            session.rerun.forget();
+        }
         if (isSimple(request) && session.transactions.hasQueuedWrites()) {
             // They are the extended protocol's. If one fails, the query is among what is skipped up to the Sync.
             return session.step(session.transactions::settle)
@@ -203,7 +212,12 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private CompletableFuture<Done> recover(Throwable failure, boolean endsWithReady) {
         life.checkpoint();
         return session.step(session.transactions::settle).handle((_, earlier) -> {
-            report(Backend.Severity.ERROR, earlier != null ? earlier : failure);
+            Throwable first = earlier != null ? earlier : failure;
+            if (session.rerun.rewind(first)) {
+                return Done.DONE;
+            }
+            session.rerun.forget();
+            report(Backend.Severity.ERROR, first);
             session.cluster.meters().errors().increment();
             session.transactions.abort();
             if (endsWithReady) {
@@ -230,8 +244,10 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         }
         session.transactions.rollback();
         session.portals.closeAll();
+        session.rerun.forget();
         session.prepared.clear();
         session.inbox.close();
+        session.settings.close();
         session.server.cancelKeys().remove(key);
         if (failure != null && !gone) {
             report(Backend.Severity.FATAL, failure);

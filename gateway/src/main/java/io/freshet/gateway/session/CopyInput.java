@@ -2,6 +2,7 @@ package io.freshet.gateway.session;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One COPY FROM STDIN. The socket is read, a chunk is parsed and earlier chunks are loaded all at the same time. */
 final class CopyInput {
@@ -74,11 +76,14 @@ final class CopyInput {
         boolean heavy = chunkBytes > LIGHT_CHUNK_BYTES;
         chunk = new ArrayList<>();
         chunkBytes = 0;
-        return job.compute(heavy, () -> loader.read(pieces, last)).thenApply(batch -> {
-            rows += batch.size();
-            session.cluster.meters().copiedRows().increment(batch.size());
-            return batch;
-        });
+        Supplier<RowBatch> read = () -> loader.read(pieces, last);
+        // The loader can't start a chunk again, so it is never broken off.
+        return (heavy ? job.offload(read) : CompletableFuture.completedFuture(Allowance.within(read)))
+                .thenApply(batch -> {
+                    rows += batch.size();
+                    session.cluster.meters().copiedRows().increment(batch.size());
+                    return batch;
+                });
     }
 
     private CompletableFuture<Boolean> load(RowBatch batch) {

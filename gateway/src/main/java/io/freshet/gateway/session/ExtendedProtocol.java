@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Parse, Bind, Describe, Execute, Close and Flush. */
 final class ExtendedProtocol {
+    private static final long LIGHT_PARAMETER_BYTES = 64 << 10;
+
     private final Session session;
     private final StatementRunner runner;
 
@@ -94,13 +96,22 @@ final class ExtendedProtocol {
         if (columns != null && !message.results().fits(columns.size())) {
             throw violation("bind message has the wrong number of result formats");
         }
-        List<Datum> parameters = new ArrayList<>(supplied);
-        for (int i = 0; i < supplied; i++) {
-            parameters.add(decode(
-                    types.get(i).inZone(session.settings.zone()),
-                    message.values().get(i),
-                    message.parameterFormats().binary(i)));
-        }
+        String zone = session.settings.zone();
+        return job.compute(Inbox.weight(message) > LIGHT_PARAMETER_BYTES, () -> {
+                    List<Datum> parameters = new ArrayList<>(supplied);
+                    for (int i = 0; i < supplied; i++) {
+                        parameters.add(decode(
+                                types.get(i).inZone(zone),
+                                message.values().get(i),
+                                message.parameterFormats().binary(i)));
+                    }
+                    return parameters;
+                })
+                .thenCompose(parameters -> open(job, message, statement, parameters));
+    }
+
+    private CompletableFuture<Done> open(
+            Job job, Frontend.Bind message, PreparedStatement statement, List<Datum> parameters) {
         // The portal belongs to a transaction, and goes when that ends.
         session.transactions.current();
         Portal portal = new Portal(statement, parameters, message.results());
@@ -133,6 +144,7 @@ final class ExtendedProtocol {
         return runner.start(job, invocation).thenApply(result -> {
             if (result instanceof Result.Rows rows) {
                 portal.rows = rows;
+                session.portals.closeIfRowsAreLost(job, name, rows.cursor());
                 session.portals.hold(name, job.memory().release());
             }
             return result;
@@ -178,6 +190,11 @@ final class ExtendedProtocol {
         Result.Rows resumed = portal.rows;
         if (resumed != null) {
             session.transactions.checkNotFailed();
+            session.portals.closeIfRowsAreLost(job, message.portal(), resumed.cursor());
+            CachedStatement fetching = portal.statement.statement();
+            if (fetching != null && fetching.syntax() instanceof Command.Fetch fetch) {
+                session.portals.closeIfRowsAreLost(job, fetch.cursor(), resumed.cursor());
+            }
             return session.transactions
                     .settle(job)
                     .thenCompose(_ -> runner.send(job, resumed, portal.formats, limit, last));

@@ -51,7 +51,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private @Nullable ScramExchange exchange;
     private int encryptionRequests;
     private boolean encrypted;
-    private boolean refused;
+    private boolean finished;
 
     Handshake(SqlServer server, IntFunction<SqlServer> writers, FrontendDecoder decoder, Channel channel) {
         this.server = server;
@@ -67,17 +67,14 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frontend.Greeting message) {
-        if (refused) {
+        if (finished) {
             return;
         }
         try {
             switch (message) {
                 case Frontend.SslRequest _ -> negotiateEncryption(server.tls().orElse(null));
                 case Frontend.GssRequest _ -> negotiateEncryption(null);
-                case Frontend.CancelRequest(int processId, int secret) -> {
-                    server.cancelKeys().cancel(new CancelKeys.Key(processId, secret));
-                    output.close();
-                }
+                case Frontend.CancelRequest(int processId, int secret) -> cancel(new CancelKeys.Key(processId, secret));
                 case Frontend.Startup startup -> start(startup);
                 case Frontend.SaslResponse(byte[] body) -> authenticate(body);
                 case Frontend.Garbled(SqlException error) -> throw error;
@@ -86,6 +83,12 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         } catch (RuntimeException e) {
             refuse(Futures.toError(e));
         }
+    }
+
+    /** Clients take the close to mean that their session's next statement is safe. */
+    private void cancel(CancelKeys.Key key) {
+        finished = true;
+        server.cancelKeys().cancel(key, () -> server.cluster().env().execute(output::close));
     }
 
     private void negotiateEncryption(@Nullable ClientTls tls) {
@@ -132,6 +135,10 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
                             output.buffer(),
                             ScramExchange.mechanisms(channelBinding().isPresent()));
                     output.flush();
+                })
+                .exceptionally(failure -> {
+                    refuse(Futures.toError(failure));
+                    return null;
                 });
     }
 
@@ -150,6 +157,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
             throw new SqlException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
         }
+        // The client may have taken its time.
+        server.users().checkUnchanged(server.cluster().catalog(), account);
         Backend.authenticated(output.buffer(), outcome);
         Connection connection =
                 new Connection(server, writers, channel, output, account.user(), settings(account.user()));
@@ -202,7 +211,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     }
 
     private void refuse(SqlError error) {
-        refused = true;
+        finished = true;
         Backend.report(output.buffer(), Backend.Severity.FATAL, error, null);
         output.close();
     }

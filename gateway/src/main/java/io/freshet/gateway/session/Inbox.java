@@ -8,7 +8,8 @@ import io.freshet.gateway.wire.Frontend;
 import io.freshet.gateway.wire.FrontendDecoder;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ final class Inbox {
 
     final Channel channel;
     private final FrontendDecoder decoder;
-    private final Queue<Frontend.Request> waiting = new ArrayDeque<>(4);
+    private final Deque<Frontend.Request> waiting = new ArrayDeque<>(4);
     private final Signal arrived = new Signal();
     private final Claim memory = new Claim();
     private long bytes;
@@ -37,6 +38,14 @@ final class Inbox {
         bytes += weight(request);
         if (!memory.tryResize(bytes) || bytes > CAPACITY_BYTES) {
             channel.config().setAutoRead(false);
+        }
+    }
+
+    /** Has these taken again, ahead of all others. */
+    void putBack(List<Frontend.Request> requests) {
+        for (Frontend.Request request : requests.reversed()) {
+            waiting.addFirst(request);
+            bytes += weight(request);
         }
     }
 
@@ -88,19 +97,19 @@ final class Inbox {
         return arrived.await(job);
     }
 
-    private static long weight(Frontend.Request request) {
+    static long weight(Frontend.Request request) {
         return MESSAGE_OVERHEAD
                 + switch (request) {
                     case Frontend.Query query -> query.sql().length();
                     case Frontend.Parse parse -> parse.sql().length() + 4L * parse.parameterTypes().length;
                     case Frontend.CopyData data -> data.bytes().length;
                     case Frontend.CopyFail fail -> fail.reason().length();
-                    case Frontend.Bind bind -> weight(bind);
+                    case Frontend.Bind bind -> valueBytes(bind);
                     default -> 0;
                 };
     }
 
-    static long weight(Frontend.Bind bind) {
+    private static long valueBytes(Frontend.Bind bind) {
         long total =
                 bind.parameterFormats().codes().length + (long) bind.results().codes().length;
         for (byte[] value : bind.values()) {

@@ -2,7 +2,9 @@ package io.freshet.gateway.session;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Job;
 import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.rows.RowCursor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ final class Portals {
     private final Map<String, Portal> byName = new HashMap<>(2);
     private final Claim memory = new Claim();
     private long added;
+    private long heldUses;
 
     /** Fails unless a portal of this name can be added. The unnamed one is simply replaced. */
     void checkFree(String name) {
@@ -64,7 +67,17 @@ final class Portals {
         if (portal == null) {
             throw new SqlException(SqlState.INVALID_CURSOR_NAME, kind + " \"" + name + "\" does not exist");
         }
+        noteUse(portal);
         return portal;
+    }
+
+    /** Counts the uses of cursors that outlive their transactions, which no rollback undoes. */
+    long heldUses() {
+        return heldUses;
+    }
+
+    private void noteUse(Portal portal) {
+        heldUses += portal.life == Portal.Life.SESSION ? 1 : 0;
     }
 
     void close(String name) {
@@ -72,6 +85,16 @@ final class Portals {
         if (portal != null) {
             release(portal);
         }
+    }
+
+    /** A client discards the rows of a statement that fails, and must not read on past the gap. */
+    void closeIfRowsAreLost(Job job, String name, RowCursor rows) {
+        long before = rows.taken();
+        job.ifFailed(() -> {
+            if (rows.taken() != before) {
+                close(name);
+            }
+        });
     }
 
     void closeAll() {
@@ -100,6 +123,7 @@ final class Portals {
     }
 
     private void release(Portal portal) {
+        noteUse(portal);
         portal.close();
         memory.add(-portal.bytes);
     }

@@ -6,7 +6,9 @@ import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Statements;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A session's prepared statements. */
 final class PreparedStatements {
@@ -14,6 +16,11 @@ final class PreparedStatements {
 
     private final Map<String, PreparedStatement> byName = new HashMap<>(2);
     private final Claim memory = new Claim();
+
+    /** What each name that has changed since the mark stood for then. */
+    private final Map<String, Optional<PreparedStatement>> atMark = new HashMap<>(2);
+
+    private boolean marked;
     private Statements statements;
 
     PreparedStatements(Statements statements) {
@@ -65,13 +72,33 @@ final class PreparedStatements {
 
     void remove(String name) {
         PreparedStatement removed = byName.remove(name);
+        if (marked) {
+            atMark.putIfAbsent(name, Optional.ofNullable(removed));
+        }
         if (removed != null) {
             memory.add(-removed.bytes());
         }
     }
 
     void clear() {
-        byName.clear();
-        memory.release();
+        List.copyOf(byName.keySet()).forEach(this::remove);
+    }
+
+    /** Notes where the statements stand, for {@link #restore}. */
+    void mark() {
+        atMark.clear();
+        marked = true;
+    }
+
+    void forgetMark() {
+        atMark.clear();
+        marked = false;
+    }
+
+    void restore() {
+        marked = false;
+        atMark.keySet().forEach(this::remove);
+        atMark.forEach((name, statement) -> statement.ifPresent(kept -> add(name, kept)));
+        atMark.clear();
     }
 }

@@ -64,9 +64,7 @@ final class Preparer {
         return session.cluster
                 .withCurrentCatalog(
                         job,
-                        () -> session.server
-                                .statements()
-                                .plan(job, statement, session.transactions.current(), session.settings.zone()))
+                        () -> new FollowedNames(session).plan(job, statement))
                 .thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import java.util.ArrayList;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -35,6 +36,7 @@ import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +91,7 @@ final class Reads {
         if (session.cluster.controller().lagMillis(moment) > Cluster.STALLED_MILLIS
                 && session.transactions.current().snapshot() == null) {
             planned.query().views().stream()
-                    .flatMap(view -> Lag.ifStalled(session.cluster, view, moment).stream())
+                    .flatMap(view -> Lag.ifStalled(session.cluster, session.caller.user(), view, moment).stream())
                     .forEach(lag -> session.notice(lag.message()));
         }
     }
@@ -99,21 +101,7 @@ final class Reads {
         CompletableFuture<List<String>> lines = switch (statement) {
             case Bound.ExplainView(ViewDef view) -> views.explain(view);
             case Bound.ExplainCreate(ViewDef view) -> views.explainNew(view);
-            case Bound.ExplainQuery explain -> {
-                List<String> plan = QueryExplainer.explain(
-                        session.cluster, job, session.transactions.current(), planned.query(), bindings);
-                yield (explain.analyze()
-                                ? analyze(job, planned, bindings)
-                                : CompletableFuture.completedFuture(List.<String>of()))
-                        .thenCompose(timing -> Futures.all(planned.query().views().stream()
-                                        .map(views::explain)
-                                        .toList())
-                                .thenApply(ofViews -> Stream.concat(
-                                                Stream.concat(plan.stream(), timing.stream()),
-                                                ofViews.stream()
-                                                        .flatMap(own -> Stream.concat(Stream.of(""), own.stream())))
-                                        .toList()));
-            }
+            case Bound.ExplainQuery explain -> explainQuery(job, explain, planned, bindings, views);
         };
         return lines.thenApply(text -> {
             RowBatch.Builder rows = RowBatch.builder();
@@ -124,6 +112,25 @@ final class Reads {
                     new RowCursor(RowSource.of(List.of(rows.build()))),
                     _ -> "EXPLAIN");
         });
+    }
+
+    private CompletableFuture<List<String>> explainQuery(
+            Job job, Bound.ExplainQuery explain, Planned planned, Bindings bindings, ViewExplainer views) {
+        List<String> lines = new ArrayList<>();
+        return QueryExplainer.explain(session.cluster, job, session.transactions.current(), planned.query(), bindings)
+                .thenApply(lines::addAll)
+                .thenCompose(_ -> explain.analyze()
+                        ? analyze(job, planned, bindings)
+                        : CompletableFuture.completedFuture(List.<String>of()))
+                .thenApply(lines::addAll)
+                .thenCompose(_ -> Futures.all(planned.query().views().stream().map(views::explain).toList()))
+                .thenApply(ofViews -> {
+                    for (List<String> own : ofViews) {
+                        lines.add("");
+                        lines.addAll(own);
+                    }
+                    return lines;
+                });
     }
 
     private CompletableFuture<List<String>> analyze(Job job, Planned planned, Bindings bindings) {
@@ -152,19 +159,21 @@ final class Reads {
                     "materialized view \"" + statement.view().name()
                             + "\" can be subscribed to once the transaction that creates it has committed");
         }
-        SubscriptionRequest request = new SubscriptionRequest(
-                statement.view(),
-                Constants.fix(statement.filter(), bindings),
-                after(statement.after(), bindings),
-                session.cluster.minFrontier(session.settings),
-                session.settings.progressInterval());
-        return namingRows(
-                job,
-                List.of(statement.view()),
-                session.server.feeds().open(job, session.caller.user(), _ -> {}, request, lag -> {
-                    session.notice(lag.message());
-                    session.output.flush();
-                }));
+        Frontier atLeast = session.cluster.minFrontier(session.settings);
+        Duration progress = session.settings.progressInterval();
+        return job.evaluate(() -> new SubscriptionRequest(
+                        statement.view(),
+                        Constants.fixViewFilter(statement.filter(), bindings),
+                        after(statement.after(), bindings),
+                        atLeast,
+                        progress))
+                .thenCompose(request -> namingRows(
+                        job,
+                        List.of(statement.view()),
+                        session.server.feeds().open(job, session.caller.user(), _ -> {}, request, lag -> {
+                            session.notice(lag.message());
+                            session.output.flush();
+                        })));
     }
 
     private static @Nullable Frontier after(@Nullable Expr after, Bindings bindings) {

@@ -34,6 +34,7 @@ final class Session {
     final Transactions transactions;
     final Portals portals = new Portals();
     final PreparedStatements prepared;
+    final Rerun rerun = new Rerun(this);
     final Habit habit;
     final Caller caller;
 
@@ -72,8 +73,16 @@ final class Session {
         this.output = output;
         this.settings = settings;
         this.presence = new Presence(cluster.env(), inbox, inbox.channel);
-        this.transactions = new Transactions(cluster, user, settings, output, presence, portals::endTransaction);
+        this.transactions = new Transactions(cluster, user, settings, output, presence, this::endTransaction);
         this.caller = new Caller(cluster, user, settings, processId, transactions::current, () -> requestMicros);
+    }
+
+    private void endTransaction(boolean committed) {
+        portals.endTransaction(committed);
+        if (committed) {
+            rerun.forget();
+            transactions.expectRerun(0);
+        }
     }
 
     /** Whether nothing that it holds belongs to its loop. */
@@ -95,9 +104,10 @@ final class Session {
         if (ended != null) {
             job.cancel(ended);
         }
-        CompletableFuture<T> result = Futures.attempt(() -> work.apply(job))
-                .exceptionallyCompose(
-                        failure -> CompletableFuture.failedFuture(job.hasCommitted() ? afterCommit(failure) : failure));
+        CompletableFuture<T> result = Futures.attempt(() -> work.apply(job)).exceptionallyCompose(failure -> {
+            job.failed();
+            return CompletableFuture.failedFuture(job.hasCommitted() ? afterCommit(failure) : failure);
+        });
         if (result.isDone()) {
             finish(job);
             return result;
@@ -160,6 +170,8 @@ final class Session {
 
     /** Reports the settings that have changed, and tells the client that it is its turn. */
     void readyForQuery() {
+        rerun.forget();
+        transactions.expectRerun(0);
         settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
         Backend.readyForQuery(output.buffer(), transactions.status());
         if (!transactions.inBlock()) {

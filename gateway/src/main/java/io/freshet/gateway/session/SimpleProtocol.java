@@ -17,7 +17,6 @@ import io.freshet.gateway.wire.Formats;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Template;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +33,7 @@ final class SimpleProtocol {
     CompletableFuture<Done> query(String text) {
         session.prepared.remove("");
         session.portals.close("");
+        session.rerun.markIfIdle();
         // The statements outlive the step that parses them.
         Claim parsed = new Claim();
         CompletableFuture<Done> ran = session.step(job -> prepare(job, text).thenApply(invocations -> {
@@ -41,8 +41,11 @@ final class SimpleProtocol {
                     return invocations;
                 }))
                 .thenCompose(this::runAll);
-        return Futures.andFinally(ran, parsed::close)
-                .thenCompose(_ -> session.step(session.transactions::sync))
+        // Only this class can run the query's statements again.
+        return Futures.andFinally(ran, () -> {
+                    parsed.close();
+                    session.rerun.forget();
+                })
                 .thenApply(done -> {
                     session.readyForQuery();
                     return done;
@@ -104,9 +107,24 @@ final class SimpleProtocol {
         if (invocations.isEmpty()) {
             Backend.signal(session.output.buffer(), Backend.Signal.EMPTY_QUERY);
         }
-        Iterator<Invocation> left = invocations.iterator();
-        return Futures.repeat(() ->
-                left.hasNext() ? Futures.againAfter(session.step(job -> run(job, left.next()))) : Futures.stop());
+        int[] next = {0};
+        int[] transactionStart = {0};
+        return Futures.repeat(() -> {
+            int index = next[0]++;
+            boolean more = index < invocations.size();
+            if (more && session.rerun.markIfIdle()) {
+                transactionStart[0] = index;
+            }
+            return session.step(job -> more ? run(job, invocations.get(index)) : session.transactions.sync(job))
+                    .thenApply(_ -> more)
+                    .exceptionallyCompose(failure -> {
+                        if (!session.rerun.rewind(failure)) {
+                            return CompletableFuture.failedFuture(failure);
+                        }
+                        next[0] = transactionStart[0];
+                        return Futures.again();
+                    });
+        });
     }
 
     private CompletableFuture<Done> run(Job job, Invocation invocation) {

@@ -9,7 +9,6 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
-import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
@@ -32,6 +31,7 @@ final class StatementRunner {
     private final Commands commands;
     private final Reads reads;
     private final Writes writes;
+    private final FollowedNames names;
 
     StatementRunner(Session session) {
         this.session = session;
@@ -39,6 +39,7 @@ final class StatementRunner {
         this.preparer = new Preparer(session);
         this.commands = new Commands(session, preparer);
         this.writes = new Writes(session, reads);
+ this.names = new FollowedNames(session);
     }
 
     /** The columns that a command gives, or null if it gives no rows. */
@@ -102,9 +103,7 @@ final class StatementRunner {
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
         session.transactions.checkQueuedWrites();
         Transaction transaction = session.transactions.current();
-        return session.server
-                .statements()
-                .plan(job, invocation.statement(), transaction, session.settings.zone())
+        return names.plan(job, invocation.statement())
                 .thenCompose(planned -> {
                     checkShape(invocation, planned);
                     Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
@@ -112,8 +111,8 @@ final class StatementRunner {
                             && planned.prepared().sessionCalls().isEmpty()) {
                         return run(job, planned, given);
                     }
-                    Supplier<CompletableFuture<Result>> run = () -> SystemFunctions.answer(
-                                    session.caller, job, planned.prepared().sessionCalls(), given)
+                    Supplier<CompletableFuture<Result>> run = () -> SessionCalls.answer(
+                                    session, reads, job, invocation.statement().syntax(), planned, given)
                             .thenCompose(bindings -> run(job, planned, bindings));
                     return session.transactions
                             .settle(job)
@@ -140,7 +139,7 @@ final class StatementRunner {
                 beforeWriting(job, modify.write().table())
                         .thenCompose(_ -> writes.modifyEach(job, modify, planned, bindings));
             case Bound.CopyIn copy -> beforeWriting(job, copy.table()).thenApply(_ -> writes.copyIn(job, copy));
-            case Bound.Define define -> CompletableFuture.completedFuture(writes.define(define));
+            case Bound.Define define -> names.checkNewViews(job, define).thenApply(_ -> writes.define(define));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, rows, planned, bindings).thenApply(result -> result);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);

@@ -4,7 +4,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.expr.eval.Bindings;
-import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.copy.CopyLoader;
 import io.freshet.gateway.copy.CopyOptions;
@@ -12,6 +11,7 @@ import io.freshet.gateway.copy.CopyOptionsParser;
 import io.freshet.gateway.query.Constants;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
+import io.freshet.gateway.rows.Rows;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 /** Statements that change rows or the catalog. */
 final class Writes {
     private static final Result QUEUED = new Result.Queued();
-    private static final int ROWS_PER_CALL = 4096;
 
     private final Session session;
     private final Reads reads;
@@ -42,6 +41,7 @@ final class Writes {
 
     CompletableFuture<Result> modify(Job job, Bound.Modify modify, Bindings bindings) {
         session.habit.noteWrite();
+        session.rerun.noteWrite();
         Write first = modify.writes().getFirst();
         Transaction transaction = session.transactions.current();
         SourceWork source = transaction.write(first.table(), command(first));
@@ -62,7 +62,10 @@ final class Writes {
         source.queue(operations, effects::addAll);
         CompletableFuture<?> sent =
                 transaction.isSingleStatement() ? session.transactions.commit(job) : session.transactions.settle(job);
-        return sent.thenApply(_ -> result(modify, first, count(effects), returned(effects)));
+        return sent.thenApply(_ -> {
+            job.memory().add(Rows.byteSize(returned(effects)));
+            return result(modify, first, count(effects), returned(effects));
+        });
     }
 
     private static Result result(Bound.Modification statement, Write write, long count, List<RowBatch> returned) {
@@ -78,33 +81,13 @@ final class Writes {
 
     CompletableFuture<Result> modifyEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
 
+        session.rerun.noteWrite();
         Write write = modify.write();
         SourceWork source = session.transactions.current().write(write.table(), command(write));
-        int width = modify.rows().columns().size();
-        long[] changed = {0};
-        List<RowBatch> returned = new ArrayList<>();
-        return reads.select(job, planned, bindings).thenCompose(rows -> {
-            RowCursor cursor = new RowCursor(rows);
-            return Futures.andFinally(
-                            Futures.repeat(() -> {
-                                List<Operation> changes = new ArrayList<>();
-                                return cursor.read(
-                                                job,
-                                                ROWS_PER_CALL,
-                                                row -> changes.add(new Operation.Change(
-                                                        write, first(width, row), bindings.nowMicros())),
-                                                Futures::done)
-                                        .thenCompose(_ -> changes.isEmpty()
-                                                ? Futures.stop()
-                                                : source.write(job, changes).thenApply(effects -> {
-                                                    changed[0] += count(effects);
-                                                    returned.addAll(returned(effects));
-                                                    return true;
-                                                }));
-                            }),
-                            cursor::close)
-                    .thenApply(_ -> result(modify, write, changed[0], returned));
-        });
+        EachRow each = new EachRow(job, source, write, modify.rows().columns().size(), bindings.nowMicros());
+        return reads.select(job, planned, bindings)
+                .thenCompose(rows -> each.writeAll(new RowCursor(rows)))
+                .thenApply(_ -> result(modify, write, each.changed(), each.returned()));
     }
 
     /** The first columns of a row, still encoded. */

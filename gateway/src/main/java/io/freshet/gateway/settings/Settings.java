@@ -4,6 +4,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.value.SessionZones;
+import io.freshet.gateway.limit.Claim;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -17,8 +18,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One session's settings. As in PostgreSQL, a rollback undoes SET, and any end of a transaction undoes SET LOCAL. */
-public final class Settings {
+public final class Settings implements AutoCloseable {
     private static final int MAX_CUSTOM_BYTES = 1 << 20;
+    private static final int BYTES_PER_ENTRY = 48;
+    private static final int BYTES_PER_STRING = 48;
 
     /** What a client asked for at startup, which RESET goes back to. All these maps are replaced, never changed. */
     private final Map<String, String> startup;
@@ -32,6 +35,14 @@ public final class Settings {
     private final Map<Setting, String> facts = new EnumMap<>(Setting.class);
 
     private final Set<Setting> unreported = EnumSet.allOf(Setting.class);
+
+    private final Claim memory = new Claim();
+
+    /** Of what has been set since {@link #takeNewBytes}: the latest two maps, and all the values. */
+    private long newMapBytes;
+
+    private long newValueBytes;
+    private long mostBytes;
 
     private long statementTimeoutMillis;
     private long idleInTransactionMillis;
@@ -78,10 +89,27 @@ public final class Settings {
                         : startup.getOrDefault(
                                 key, Setting.named(name).map(Setting::initial).orElse("")));
         Map<String, String> changed = with(current, key, accepted);
-        if (!local) {
-            pending = with(pending, key, accepted);
-        }
+        Map<String, String> lasting = local ? pending : with(pending, key, accepted);
+        long live = weight(lasting) + weight(changed);
+        memory.resize(weight(committed) + live);
+        mostBytes = Math.max(mostBytes, live);
+        newMapBytes = (long) BYTES_PER_ENTRY * (changed.size() + lasting.size());
+        newValueBytes += weight(key) + weight(accepted);
+        pending = lasting;
         use(changed);
+    }
+
+    /** About what an {@link #undo} that is made now keeps alive, beyond what one made at the last call does. */
+    public long takeNewBytes() {
+        long bytes = newMapBytes + newValueBytes;
+        newMapBytes = 0;
+        newValueBytes = 0;
+        return bytes;
+    }
+
+    /** The most that an {@link #undo} can keep alive. */
+    public long mostBytes() {
+        return mostBytes;
     }
 
     public void resetAll() {
@@ -112,6 +140,11 @@ public final class Settings {
         }
         pending = committed;
         use(committed);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
     }
 
     /** Gives each reported setting that has changed since the last call, or on the first call all of them. */
@@ -215,6 +248,16 @@ public final class Settings {
                     "a session's settings are over the limit of " + MAX_CUSTOM_BYTES + " characters");
         }
         return changed;
+    }
+
+    private static long weight(Map<String, String> values) {
+        return values.entrySet().stream()
+                .mapToLong(entry -> BYTES_PER_ENTRY + weight(entry.getKey()) + weight(entry.getValue()))
+                .sum();
+    }
+
+    private static long weight(String text) {
+        return BYTES_PER_STRING + 2L * text.length();
     }
 
     private static SqlException unrecognized(String name) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, and its latest plan. */
 public final class CachedStatement {
-    private static final Set<String> ACTING = Set.of("set_config", "pg_sleep");
+    private static final Set<String> ACTING = Set.of(SystemFunctions.SET_CONFIG, SystemFunctions.PG_SLEEP);
 
     final Parsed parsed;
     final Statements.Key key;

@@ -6,7 +6,9 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.limit.SharedClaim;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
@@ -32,9 +34,11 @@ public final class Feed implements AutoCloseable {
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1750);
 
     private static final int STEPS_PER_TIMING = 32;
+    static final long BIG_UPDATE_BYTES = 32 << 10;
 
     private final Cluster cluster;
     private final LongConsumer deliveries;
+    private final User user;
     private final Consumer<Catalog> permission;
     private final ViewDef view;
     private final Consumer<Lag> onLag;
@@ -53,11 +57,12 @@ public final class Feed implements AutoCloseable {
     private @Nullable Runnable reader;
     private @Nullable Update first;
     private @Nullable Moment delivered;
-    private @Nullable HeldUpdate held;
+    private @Nullable SharedClaim held;
     private @Nullable SqlException failure;
 
     Feed(
             Cluster cluster,
+            User user,
             Consumer<Catalog> permission,
             SubscriptionRequest request,
             Consumer<Lag> onLag,
@@ -65,6 +70,7 @@ public final class Feed implements AutoCloseable {
             Consumer<Feed> onClose) {
         this.cluster = cluster;
         this.deliveries = Stage.DELIVERY.recorder(cluster.env());
+        this.user = user;
         this.permission = permission;
         this.view = request.view();
         this.onLag = onLag;
@@ -145,10 +151,10 @@ public final class Feed implements AutoCloseable {
             letGo();
             Update update = failure == null ? subscription.poll() : null;
             delivered = update == null ? delivered : update.moment();
-            if (update != null
-                    && update.arrivedNanos() == Update.UNTIMED
-                    && !update.changes().isEmpty()) {
-                held = HeldUpdate.hold(update);
+            if (update != null && update.heapBytes() > BIG_UPDATE_BYTES) {
+                SharedClaim claim = update.encoding(SharedClaim.class, shared -> new SharedClaim(shared.heapBytes()));
+                claim.hold();
+                held = claim;
             }
             if (update != null && update.arrivedNanos() != Update.UNTIMED && ++steps % STEPS_PER_TIMING == 0) {
                 deliveries.accept(cluster.env().nanoTime() - update.arrivedNanos());
@@ -196,8 +202,8 @@ public final class Feed implements AutoCloseable {
         // A subscription stands nowhere while it moves to its view's next definition or shard.
         Moment latest = Optional.ofNullable(subscription.latest()).orElse(delivered);
         Optional<Lag> lag = latest != null
-                ? Lag.ifStalled(cluster, view, latest)
-                : Lag.of(cluster, view, null, waited).filter(_ -> waited > Cluster.STALLED_MILLIS);
+                ? Lag.ifStalled(cluster, user, view, latest)
+                : Lag.of(cluster, user, view, null, null).filter(_ -> waited > Cluster.STALLED_MILLIS);
         if (lag.isPresent()) {
             noticedAt = now;
             spokeAt = now;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
+import io.freshet.gateway.async.Computation;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowSource;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A feed as SQL shows it: lines of frontier, diff and the view's columns, where a diff of 0 closes a frontier. */
 public final class FeedRows implements RowSource {
     private final Feed feed;
+    private final Computation<RowBatch> next = new Computation<>();
     private @Nullable Update update;
     private int piece;
 
@@ -78,9 +80,13 @@ public final class FeedRows implements RowSource {
             update = feed.poll();
             piece = 0;
         }
-        return update == null
+        Update current = update;
+        int index = piece;
+        RowBatch rows = current == null
                 ? null
-                : lines(update, piece++, feed.view().columns().size());
+                : next.poll(() -> lines(current, index, feed.view().columns().size()));
+        piece += rows == null ? 0 : 1;
+        return rows;
     }
 
     @Override
@@ -95,7 +101,7 @@ public final class FeedRows implements RowSource {
 
     @Override
     public CompletableFuture<Done> await(Job job) {
-        return feed.await(job);
+        return next.isPending() ? next.await(job) : feed.await(job);
     }
 
     @Override

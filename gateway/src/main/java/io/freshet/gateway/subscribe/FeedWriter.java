@@ -1,12 +1,12 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.gateway.async.Computation;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.net.Output;
 import io.freshet.mirror.Update;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedWriter {
     private static final int TURN_BYTES = 128 << 10;
+    private static final int LONG_BYTES = 2 * TURN_BYTES;
 
     private final Job job;
     private final Feed feed;
@@ -22,10 +23,17 @@ public final class FeedWriter {
     private final Output output;
     private final CompletableFuture<Done> ended;
 
+    private final Computation<Piece> computed = new Computation<>();
+
     /** An update of which only some pieces have been written. */
     private @Nullable Update unfinished;
 
     private int nextPiece;
+
+    /** A long piece, of which the bytes before {@link #written} have been. */
+    private @Nullable Piece longPiece;
+
+    private int written;
 
     private FeedWriter(Job job, Feed feed, UpdateFormat format, Output output) {
         this.job = job;
@@ -42,11 +50,7 @@ public final class FeedWriter {
                     FeedWriter writer = new FeedWriter(job, feed, format, output);
                     feed.setReader(writer::write);
                     writer.write();
-                    return Futures.andFinally(writer.ended, () -> {
-                        if (writer.nextPiece > 0) {
-                            format.onCutShort();
-                        }
-                    });
+                    return Futures.andFinally(writer.ended, writer::stop);
                 }),
                 feed::close);
     }
@@ -63,12 +67,20 @@ public final class FeedWriter {
                     output.flush();
                     return;
                 }
-                output.write(encoded(update));
-                nextPiece = (nextPiece + 1) % UpdateFormat.pieces(update);
-                unfinished = nextPiece == 0 ? null : update;
+                unfinished = update;
+                Piece piece = longPiece != null ? longPiece : encoded(update);
+                if (piece == null) {
+                    output.flush();
+                    resumeAfter(computed.await(job));
+                    return;
+                }
+                if (writeSome(piece)) {
+                    nextPiece = (nextPiece + 1) % UpdateFormat.pieces(update);
+                    unfinished = nextPiece == 0 ? null : update;
+                }
                 if (output.size() >= TURN_BYTES || update.isStreamed() || !output.hasRoom()) {
                     output.flush();
-                    Futures.onDone(output.room(job).thenCompose(_ -> feed.nextTurn(job)), this::write);
+                    resumeAfter(output.room(job).thenCompose(_ -> feed.nextTurn(job)));
                     return;
                 }
             }
@@ -77,17 +89,54 @@ public final class FeedWriter {
         }
     }
 
-    private byte[] encoded(Update update) {
+    private void resumeAfter(CompletableFuture<Done> wait) {
+        Futures.onDone(wait, () -> {
+            if (wait.isCompletedExceptionally()) {
+                ended.completeExceptionally(wait.exceptionNow());
+            }
+            write();
+        });
+    }
+
+    /** Says whether that was the piece's end. A long one goes in slices, so that no socket gets a copy of its own. */
+    private boolean writeSome(Piece piece) {
+        byte[] bytes = piece.bytes();
+        if (bytes.length <= LONG_BYTES) {
+            output.write(bytes);
+            return true;
+        }
+        if (longPiece == null) {
+            piece.hold();
+            longPiece = piece;
+        }
+        int length = Math.min(TURN_BYTES, bytes.length - written);
+        output.buffer().writeBytes(bytes, written, length);
+        written += length;
+        if (written == bytes.length) {
+            piece.release();
+            longPiece = null;
+            written = 0;
+        }
+        return written == 0;
+    }
+
+    /** What follows the stream, such as its error, can't be read if it comes in the middle of a line. */
+    private void stop() {
+        if (nextPiece > 0 || longPiece != null) {
+            format.onCutShort();
+        }
+        if (longPiece != null) {
+            longPiece.release();
+            output.finishMessage(longPiece.bytes(), written);
+        }
+    }
+
+    /** Null if it must be computed on another thread first. */
+    private @Nullable Piece encoded(Update update) {
+        int index = nextPiece;
         if (update.isStreamed()) {
-            return format.encode(update, nextPiece);
+            return computed.poll(() -> new Piece(format.encode(update, index)));
         }
-        AtomicReferenceArray<byte[]> pieces =
-                update.encoding(format.key(), shared -> new AtomicReferenceArray<>(UpdateFormat.pieces(shared)));
-        byte[] bytes = pieces.get(nextPiece);
-        if (bytes == null) {
-            bytes = format.encode(update, nextPiece);
-            pieces.set(nextPiece, bytes);
-        }
-        return bytes;
+        return update.encoding(format.key(), EncodedUpdate::new).get(index, () -> format.encode(update, index));
     }
 }

@@ -61,7 +61,7 @@ public final class Feeds {
             user.check(catalog, Privilege.SELECT, request.view().relation());
             login.accept(catalog);
         };
-        Feed feed = new Feed(cluster, permission, request, onLag, this::wake, this::forget);
+        Feed feed = new Feed(cluster, user, permission, request, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))

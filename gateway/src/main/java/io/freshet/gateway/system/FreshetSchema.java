@@ -39,6 +39,10 @@ final class FreshetSchema {
     }
 
     private static CompletableFuture<List<ViewState>> views(Caller caller, Job job) {
-        return ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog()));
+        return ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog()))
+                .thenApply(states -> states.stream()
+                        .map(state ->
+                                state.seenBy(caller.user(), caller.cluster().catalog()))
+                        .toList());
     }
 }

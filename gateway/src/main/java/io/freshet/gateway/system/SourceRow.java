@@ -26,6 +26,7 @@ record SourceRow(
         boolean reachable,
         @Nullable SourceDef followed,
         @Nullable SourceStatus status,
+        @Nullable String waitingFor,
         boolean showsServers) {
     static final SystemRelation RELATION = SystemRelation.fetched("freshet.sources", SourceRow::fetch)
             .column("name", SqlType.TEXT, SourceRow::name)
@@ -72,13 +73,15 @@ record SourceRow(
                             summary.isPresent() && answers,
                             followed,
                             status,
+                            followed == null ? null : waitingFor(caller, status),
                             caller.user().isSuperuser(caller.catalog()));
                 }))
                 .toList());
     }
 
-    private @Nullable String waitingFor() {
-        return followed != null && status == null ? "the capture nodes have no leader" : of(SourceStatus::trouble);
+    private static @Nullable String waitingFor(Caller caller, @Nullable SourceStatus status) {
+        String trouble = status == null ? "the capture nodes have no leader" : status.trouble();
+        return trouble == null ? null : caller.user().sees(caller.catalog(), trouble);
     }
 
     private <T> @Nullable T of(Function<SourceStatus, @Nullable T> part) {

@@ -7,22 +7,20 @@ import static io.freshet.expr.SqlType.NAME;
 import static io.freshet.expr.SqlType.TEXT;
 
 import io.freshet.core.Check;
-import io.freshet.core.row.Allowance;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.Times;
-import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.plan.Catalog;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects.SessionFunction;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +28,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of {@code pg_catalog} whose values only the session knows. Each gives NULL for a NULL argument. */
+/** The functions of {@code pg_catalog} whose values only the session knows. All but one give NULL for a NULL argument. */
 public final class SystemFunctions {
+    public static final String SET_CONFIG = "set_config";
+    public static final String PG_SLEEP = "pg_sleep";
+
     private static final long MAX_SLEEP_MILLIS = Duration.ofDays(365).toMillis();
     private static final Map<String, Function> FUNCTIONS = new HashMap<>();
 
@@ -83,13 +84,10 @@ public final class SystemFunctions {
                 List.of(TEXT, BOOLEAN),
                 TEXT,
                 (caller, arguments) -> setting(caller, arguments.get(0), isTrue(arguments.get(1))));
-        define("set_config", List.of(TEXT, TEXT, BOOLEAN), TEXT, (caller, arguments) -> {
-            caller.settings().set(arguments.get(0).text(), arguments.get(1).text(), isTrue(arguments.get(2)));
-            return setting(caller, arguments.get(0), false);
-        });
+        define(SET_CONFIG, List.of(TEXT, TEXT, BOOLEAN), TEXT, SystemFunctions::setConfig);
         CatalogFunctions.defineAll();
         TransactionFunctions.defineAll();
-        defineWaiting("pg_sleep", List.of(FLOAT8), TEXT, SystemFunctions::sleep);
+        defineWaiting(PG_SLEEP, List.of(FLOAT8), TEXT, SystemFunctions::sleep);
     }
 
     private SystemFunctions() {}
@@ -116,30 +114,32 @@ public final class SystemFunctions {
                 .map(Function::signature);
     }
 
-    /** Makes a statement's calls in order, and adds their results to its parameters. */
-    public static CompletableFuture<Bindings> answer(Caller caller, Job job, List<SessionCall> calls, Bindings given) {
-        if (calls.isEmpty()) {
-            return CompletableFuture.completedFuture(given);
-        }
-        List<Datum> values = new ArrayList<>(given.parameters());
-        Bindings bindings = new Bindings(values, given.nowMicros());
-        Iterator<SessionCall> left = calls.iterator();
-        return Futures.repeat(() -> left.hasNext()
-                        ? call(caller, job, left.next(), bindings).thenApply(values::add)
-                        : Futures.stop())
-                .thenApply(_ -> bindings);
+    /** Makes one call, whose arguments may read parameters and earlier calls. */
+    public static CompletableFuture<Datum> call(Caller caller, Job job, SessionCall call, Bindings bindings) {
+        Body body = Check.notNull(
+                        FUNCTIONS.get(call.name() + "/" + call.arguments().size()), call.name())
+                .body();
+        return job.evaluate(() -> call.arguments().stream()
+                        .map(argument -> Evaluator.compile(argument).value(bindings))
+                        .toList())
+                .thenCompose(arguments ->
+                        !call.name().equals(SET_CONFIG) && arguments.stream().anyMatch(Datum::isNull)
+                                ? CompletableFuture.completedFuture(Datum.NULL)
+                                : body.call(caller, job, arguments));
     }
 
-    private static CompletableFuture<Datum> call(Caller caller, Job job, SessionCall call, Bindings bindings) {
-        List<Datum> arguments = Allowance.within(() -> call.arguments().stream()
-                .map(argument -> Evaluator.compile(argument).value(bindings))
-                .toList());
-        if (arguments.stream().anyMatch(Datum::isNull)) {
-            return CompletableFuture.completedFuture(Datum.NULL);
+    private static @Nullable String setConfig(Caller caller, List<Datum> arguments) {
+        Datum name = arguments.get(0);
+        Datum value = arguments.get(1);
+        if (name.isNull()) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
         }
-        return Check.notNull(FUNCTIONS.get(call.name() + "/" + arguments.size()), call.name())
-                .body()
-                .call(caller, job, arguments);
+        caller.settings()
+                .set(
+                        name.text(),
+                        value.isNull() ? null : value.text(),
+                        arguments.get(2).equals(Datum.TRUE));
+        return setting(caller, name, false);
     }
 
     private static @Nullable String setting(Caller caller, Datum name, boolean missingOk) {

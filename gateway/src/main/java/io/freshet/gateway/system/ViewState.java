@@ -3,7 +3,9 @@ package io.freshet.gateway.system;
 import io.freshet.controller.load.ViewLoad;
 import io.freshet.core.Moment;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewStatus;
 import java.util.Collection;
@@ -47,6 +49,22 @@ public record ViewState(
                 .thenApply(statuses -> views.stream()
                         .map(view -> of(cluster, view, statuses.get(view.id())))
                         .toList());
+    }
+
+    public ViewState seenBy(User user, Catalog catalog) {
+        return new ViewState(
+                view,
+                frontier,
+                lagMillis,
+                waitingFor == null ? null : user.sees(catalog, waitingFor),
+                failing,
+                holder,
+                workers,
+                settled,
+                cpuCores,
+                stateBytes,
+                fillPercent,
+                replacement == null ? null : user.sees(catalog, replacement));
     }
 
     private static ViewState of(Cluster cluster, ViewDef view, @Nullable ViewStatus status) {

@@ -2,6 +2,7 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.limit.Claim;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,36 +10,68 @@ import java.util.List;
 final class Savepoints {
     private static final int MAX_SAVEPOINTS = 10_000;
 
-    private record Savepoint(String name, Runnable onEnd, Runnable undo) {}
+    private static final int BYTES_PER_SAVEPOINT = 512;
+
+    /** @param bytes what it and those before it keep alive */
+    private record Savepoint(String name, long bytes, Runnable onEnd, Runnable undo) {}
 
     private final List<Savepoint> oldestFirst = new ArrayList<>(0);
+    private final Claim memory = new Claim();
+
+    /** Of the settings' weight that released savepoints had, what the next one may share with them. */
+    private long inherited;
 
     boolean isEmpty() {
         return oldestFirst.isEmpty();
     }
 
-    /** Sets one. {@code onEnd} runs on a release and on a rollback, and {@code undo} only on a rollback. */
-    void add(String name, Runnable onEnd, Runnable undo) {
+    /**
+     * Sets one. {@code onEnd} runs on a release and on a rollback, and {@code undo} only on a rollback.
+     *
+     * @param newBytes what it keeps alive that the last one to be set did not
+     * @param allBytes the most that it can keep alive
+     */
+    void add(String name, long newBytes, long allBytes, Runnable onEnd, Runnable undo) {
         if (oldestFirst.size() == MAX_SAVEPOINTS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a transaction may have " + MAX_SAVEPOINTS + " savepoints: release those that it no longer needs");
         }
-        oldestFirst.add(new Savepoint(name, onEnd, undo));
+        long own = Math.min(inherited + newBytes, allBytes);
+        long bytes = heldBytes() + BYTES_PER_SAVEPOINT + 2L * name.length() + own;
+        inherited = own;
+        memory.resize(bytes);
+        inherited = 0;
+        oldestFirst.add(new Savepoint(name, bytes, onEnd, undo));
     }
 
     /** Forgets the savepoint and all later ones. */
     void release(String name) {
         int place = find(name);
         oldestFirst.get(place).onEnd.run();
-        oldestFirst.subList(place, oldestFirst.size()).clear();
+        forgetFrom(place);
     }
 
     /** Forgets all later savepoints, and gives what undoes all that followed this one. */
     Runnable backTo(String name) {
-        oldestFirst.subList(find(name) + 1, oldestFirst.size()).clear();
+        forgetFrom(find(name) + 1);
         oldestFirst.getLast().onEnd.run();
         return oldestFirst.getLast().undo;
+    }
+
+    void close() {
+        memory.close();
+    }
+
+    private void forgetFrom(int place) {
+        long before = heldBytes();
+        oldestFirst.subList(place, oldestFirst.size()).clear();
+        inherited += before - heldBytes();
+        memory.resize(heldBytes());
+    }
+
+    private long heldBytes() {
+        return oldestFirst.isEmpty() ? 0 : oldestFirst.getLast().bytes;
     }
 
     private int find(String name) {

@@ -122,7 +122,8 @@ public final class SourceWork {
     /** Whether the queue should be sent before it grows any more. */
     boolean isFull() {
         return hasQueued()
-                && (queued.size() >= MAX_QUEUED_OPERATIONS || queuedBytes + output.size() > MAX_QUEUED_BYTES);
+                && (queued.size() >= MAX_QUEUED_OPERATIONS
+                        || queuedBytes + output.size() - replies.getFirst().offset > MAX_QUEUED_BYTES);
     }
 
     /** Sends what is queued, and writes its replies. If a statement fails, the output after it is dropped. */

@@ -304,6 +304,7 @@ public final class Transaction implements ReadScope {
     /** Lets go of everything. What has not committed never will. */
     void close() {
         sources.abandon();
+        savepoints.close();
         if (id != null) {
             cluster.transactionIds().end(id, standing);
         }

@@ -36,6 +36,7 @@ public final class Transactions {
     private final Consumer<Boolean> onEnd;
     private @Nullable Transaction current;
     private boolean failed;
+    private int reruns;
 
     /** The modes of a block that has failed and lost its work. */
     private @Nullable TransactionModes lostModes;
@@ -158,6 +159,7 @@ public final class Transactions {
                                 return CompletableFuture.failedFuture(failure);
                             }
                             rollback();
+                            expectRerun(reruns + 1);
                             current().setModes(modes);
                             current().startStatement(true);
                             restoreSettings.run();
@@ -165,6 +167,11 @@ public final class Transactions {
                                     Duration.ofMillis(cluster.env().random().nextInt(5))));
                         }))
                 .thenCompose(_ -> outcome);
+    }
+
+    /** Says how often the next transaction has conflicted already, or with zero that the open one is no such rerun any more. */
+    public void expectRerun(int conflicts) {
+        reruns = conflicts;
     }
 
     public void rollback() {
@@ -176,11 +183,12 @@ public final class Transactions {
         Savepoints savepoints = savepoints("SAVEPOINT");
         Runnable undoWork = current().undo();
         Runnable undoSettings = settings.undo();
-        savepoints.add(name, current().undoModes(), () -> {
-            undoWork.run();
-            undoSettings.run();
-            undoSession.run();
-        });
+        savepoints.add(
+                name, settings.takeNewBytes(), settings.mostBytes(), current().undoModes(), () -> {
+                    undoWork.run();
+                    undoSettings.run();
+                    undoSession.run();
+                });
     }
 
     public void release(String savepoint) {

@@ -7,14 +7,13 @@ import io.freshet.core.storage.Slice;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
-import java.util.AbstractList;
 import java.util.List;
 
 /**
  * The answer to a {@link Query} that is too big for the heap. Each batch is a stretch of the rows' places, added up and
  * filtered whenever it is asked for, so any but the first may be empty, and asking may fail as the query would.
  */
-public final class StreamedRows extends AbstractList<RowBatch> {
+final class StreamedRows extends LazyRows {
     private final Filter filter;
     private final List<RowCounts> added;
     private final List<RowCounts> removed;
@@ -36,11 +35,6 @@ public final class StreamedRows extends AbstractList<RowBatch> {
         // A view keeps its errors apart from its rows, but its changes have both.
         query.added().bags().stream().filter(StreamedRows::startsWithError).forEach(this::raiseErrorsIn);
         query.removed().plus(Changes.of(loose)).bags().forEach(this::raiseErrorsIn);
-    }
-
-    /** How much of the heap an answer takes. */
-    public static long heapBytes(List<RowBatch> rows) {
-        return rows instanceof StreamedRows ? 0 : Batches.byteSize(rows);
     }
 
     @Override

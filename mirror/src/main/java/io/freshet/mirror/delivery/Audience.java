@@ -3,7 +3,6 @@ package io.freshet.mirror.delivery;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
-import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.Filter;
@@ -29,12 +28,12 @@ final class Audience implements Watcher {
     private final FollowedView view;
     private final Map<Filter, Topic> topics = new LinkedHashMap<>();
     private final Map<KeyColumns, Router> routers = new LinkedHashMap<>();
-    private final List<Topic> touched = new ArrayList<>();
+    private final StepBudget budget = new StepBudget();
     private final List<Topic> changed = new ArrayList<>();
     /** Those who get the next new frontier even if it brings them no row. */
     private final Set<Subscriber> due = new LinkedHashSet<>();
     /** The first updates made at the view's present moment, for the many who connect together. */
-    private final Map<Start, Mailbox.Entry> firstUpdates = new HashMap<>();
+    private final Map<Start, SharedAnswer> firstUpdates = new HashMap<>();
 
     private @Nullable Moment quietMoment;
     private Mailbox.@Nullable Entry quiet;
@@ -54,7 +53,10 @@ final class Audience implements Watcher {
     /** Adds a subscriber, whose first update is the answer to this query. */
     void join(Subscriber subscriber, Start start, Supplier<Query> query, Moment moment) {
         topics.computeIfAbsent(start.filter, this::openTopic).subscribers().add(subscriber);
-        subscriber.sendWhenComputed(firstUpdates.computeIfAbsent(start, _ -> compute(query.get(), moment)), moment);
+        SharedAnswer known = firstUpdates.get(start);
+        if (known == null || !known.alsoTo(subscriber)) {
+            firstUpdates.put(start, SharedAnswer.send(env, query.get(), moment, List.of(subscriber)));
+        }
     }
 
     void leave(Subscriber subscriber) {
@@ -90,14 +92,17 @@ final class Audience implements Watcher {
 
     @Override
     public void onChanges(RowBatch changes) {
-        routers.values().forEach(router -> router.route(changes, touched));
-        Effort effort = new Effort();
-        for (Topic topic : touched) {
-            if (topic.endPiece(effort)) {
-                changed.add(topic);
-            }
+        if (changed.isEmpty()) {
+            budget.nextStep();
         }
-        touched.clear();
+        budget.nextPiece();
+        for (Router router : routers.values()) {
+            router.route(changes, (topic, rows) -> {
+                if (topic.add(rows, budget)) {
+                    changed.add(topic);
+                }
+            });
+        }
     }
 
     @Override
@@ -113,7 +118,7 @@ final class Audience implements Watcher {
             return;
         }
         long now = env.nanoTime();
-        changed.forEach(topic -> topic.publish(env, moment, now));
+        changed.forEach(topic -> topic.publish(env, moment, now, budget));
         changed.clear();
         for (Subscriber subscriber : due.toArray(Subscriber[]::new)) {
             if (!subscriber.hasReached(moment)) {
@@ -133,9 +138,8 @@ final class Audience implements Watcher {
         firstUpdates.clear();
         for (Topic topic : List.copyOf(topics.values())) {
             Filter filter = topic.filter();
-            Mailbox.Entry difference =
-                    compute(new Query(filter, view.contents().candidates(filter), previous.candidates(filter)), moment);
-            List.copyOf(topic.subscribers()).forEach(subscriber -> subscriber.sendWhenComputed(difference, moment));
+            Query difference = new Query(filter, view.contents().candidates(filter), previous.candidates(filter));
+            SharedAnswer.send(env, difference, moment, topic.subscribers());
         }
     }
 
@@ -161,9 +165,5 @@ final class Audience implements Watcher {
         Topic topic = new Topic(filter);
         routers.computeIfAbsent(filter.keyColumns(), Router::new).add(topic);
         return topic;
-    }
-
-    private Mailbox.Entry compute(Query query, Moment moment) {
-        return new Mailbox.Entry(query.run(env).thenApply(rows -> new Update(moment, rows)), 0);
     }
 }

@@ -120,7 +120,9 @@ final class Mailbox {
     }
 
     private synchronized boolean add(Entry entry) {
-        if ((!queue.isEmpty() || merged != null) && (backlog.isFull() || pilesUp(entry))) {
+        // A reader that is still busy with its last update will find the mailbox empty, and then resumes.
+        boolean isBehind = !queue.isEmpty() || merged != null || (!readerWaits && entry.bytes > MAX_QUEUED_BYTES);
+        if (isBehind && (backlog.isFull() || pilesUp(entry))) {
             overflowed = true;
             return false;
         }
@@ -134,6 +136,7 @@ final class Mailbox {
         if (!isComputed(entry)
                 || entry.update.isCompletedExceptionally()
                 || entry.isUnexpectedlyBig()
+                || entry.update.resultNow().isStreamed()
                 || sum.byteSize() + entry.bytes > MAX_MERGED_BYTES) {
             overflowed = true;
             return false;
@@ -158,9 +161,10 @@ final class Mailbox {
         account();
     }
 
-    /** One waiting update is what every reader has in passing, and is not counted. */
+    /** One small waiting update is what every reader has in passing, and is not counted. */
     private void account() {
-        long bytes = (queue.size() > 1 ? queuedBytes : 0) + (merged == null ? 0 : merged.changes.byteSize());
+        long bytes = (queue.size() > 1 || queuedBytes > MAX_QUEUED_BYTES ? queuedBytes : 0)
+                + (merged == null ? 0 : merged.changes.byteSize());
         if (bytes != backlogBytes) {
             backlog.add(bytes - backlogBytes);
             backlogBytes = bytes;

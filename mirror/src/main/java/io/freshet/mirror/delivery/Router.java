@@ -1,20 +1,33 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.mirror.contents.ErrorRows;
 import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the topics of a changed row by one lookup, among those whose filters fix the same columns. */
 final class Router {
     private final KeyColumns columns;
-    private final Map<Slice, List<Topic>> byKey = new HashMap<>();
+    private final Map<Slice, Route> byKey = new HashMap<>();
+    private final List<Route> touched = new ArrayList<>();
     private final RowBuilder scratch = new RowBuilder();
+
+    /** The topics with one key. They share one copy of its rows. */
+    private static final class Route {
+        final List<Topic> topics = new ArrayList<>(1);
+
+        @Nullable
+        Batches rows;
+    }
 
     Router(KeyColumns columns) {
         this.columns = columns;
@@ -25,25 +38,34 @@ final class Router {
     }
 
     void add(Topic topic) {
-        byKey.computeIfAbsent(topic.filter().key(), _ -> new ArrayList<>(1)).add(topic);
+        byKey.computeIfAbsent(topic.filter().key(), _ -> new Route()).topics.add(topic);
     }
 
     void remove(Topic topic) {
-        byKey.computeIfPresent(topic.filter().key(), (_, topics) -> {
-            topics.remove(topic);
-            return topics.isEmpty() ? null : topics;
+        byKey.computeIfPresent(topic.filter().key(), (_, route) -> {
+            route.topics.remove(topic);
+            return route.topics.isEmpty() ? null : route;
         });
     }
 
-    /** Gives each row to its topics, and lists each of those once in {@code touched}. */
-    void route(RowBatch changes, List<Topic> touched) {
+    /** Gives each topic the rows that have its key, if there are any. */
+    void route(RowBatch changes, BiConsumer<Topic, List<RowBatch>> receiver) {
         for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
-            List<Topic> topics = ErrorRows.isError(row) ? null : byKey.get(columns.keyOf(row, scratch));
-            for (int i = 0; topics != null && i < topics.size(); i++) {
-                if (topics.get(i).add(row)) {
-                    touched.add(topics.get(i));
+            Route route = ErrorRows.isError(row) ? null : byKey.get(columns.keyOf(row, scratch));
+            if (route != null) {
+                if (route.rows == null) {
+                    route.rows = new Batches();
+                    touched.add(route);
                 }
+                route.rows.add(row);
             }
         }
+        for (Route route : touched) {
+            List<RowBatch> rows =
+                    Check.notNull(route.rows, "a touched route's rows").take();
+            route.rows = null;
+            route.topics.forEach(topic -> receiver.accept(topic, rows));
+        }
+        touched.clear();
     }
 }

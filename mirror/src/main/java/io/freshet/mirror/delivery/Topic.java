@@ -3,11 +3,11 @@ package io.freshet.mirror.delivery;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
-import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.LazyRows;
 import io.freshet.mirror.contents.Query;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Topic {
     private final Filter filter;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>(2);
-    private @Nullable Batches piece;
+    /** Each batch has been filtered, or else is shared with other topics. */
     private @Nullable List<RowBatch> changes;
+
     private @Nullable SqlError failure;
 
-    /** Whether some of the step's changes were too heavy to filter on the loop. */
+    /** Whether some of the step's changes were too heavy to filter on the loop, or too big to copy. */
     private boolean unfiltered;
 
     Topic(Filter filter) {
@@ -41,30 +42,15 @@ final class Topic {
         return subscribers;
     }
 
-    /** Takes a changed row that has the filter's key, and says whether it is the first of its piece. */
-    boolean add(RowBatch.Cursor row) {
-        boolean first = piece == null;
-        if (piece == null) {
-            piece = new Batches();
-        }
-        piece.add(row);
-        return first;
-    }
-
-    /** Filters the rows added since the last call, and says whether they were the first of their step. */
-    boolean endPiece(Effort effort) {
+    /** Takes changed rows that have the filter's key, and says whether they are the first of their step. */
+    boolean add(List<RowBatch> piece, StepBudget budget) {
         boolean first = changes == null;
         if (changes == null) {
             changes = new ArrayList<>(1);
         }
         try {
-            for (RowBatch rows : piece == null ? List.<RowBatch>of() : piece.take()) {
-                RowBatch passed = unfiltered || !filter.hasResidual()
-                        ? rows
-                        : effort.ifLight(() -> filter.applyResidual(rows)).orElseGet(() -> {
-                            unfiltered = true;
-                            return rows;
-                        });
+            for (RowBatch rows : piece) {
+                RowBatch passed = filter.hasResidual() ? filterIfCheap(rows, budget) : rows;
                 if (!passed.isEmpty()) {
                     changes.add(passed);
                 }
@@ -72,32 +58,51 @@ final class Topic {
         } catch (SqlException e) {
             failure = e.error();
         }
-        piece = null;
         return first;
     }
 
+    private RowBatch filterIfCheap(RowBatch rows, StepBudget budget) {
+        RowBatch passed = unfiltered || !budget.hasRoom()
+                ? null
+                : budget.effort().ifLight(() -> filter.applyResidual(rows)).orElse(null);
+        unfiltered = passed == null;
+        if (passed == null) {
+            return rows;
+        }
+        budget.spend(passed.byteSize());
+        return passed;
+    }
+
     /** Sends the step's changes, if any passed the filter. */
-    void publish(Env env, Moment moment, long nowNanos) {
+    void publish(Env env, Moment moment, long nowNanos, StepBudget budget) {
         if (failure != null) {
             end(failure);
         } else if (changes != null && unfiltered) {
-            sendWhenFiltered(env, changes, moment);
-        } else if (changes != null && !changes.isEmpty()) {
-            Mailbox.Entry entry = Mailbox.Entry.of(new Update(moment, changes, nowNanos));
-            for (Subscriber subscriber : subscribers.toArray(Subscriber[]::new)) {
-                subscriber.send(entry, moment, nowNanos);
+            budget.spend(Batches.byteSize(changes));
+            if (budget.hasRoom()) {
+                sendWhenFiltered(env, changes, moment);
+            } else {
+                // Each reader filters the shared rows for itself, a batch at a time.
+                Update update = new Update(moment, LazyRows.filtered(changes, filter));
+                send(
+                        new Mailbox.Entry(CompletableFuture.completedFuture(update), Batches.byteSize(changes)),
+                        moment,
+                        nowNanos);
             }
+        } else if (changes != null && !changes.isEmpty()) {
+            send(Mailbox.Entry.of(new Update(moment, changes, nowNanos)), moment, nowNanos);
         }
         discard();
     }
 
+    private void send(Mailbox.Entry entry, Moment moment, long nowNanos) {
+        for (Subscriber subscriber : subscribers.toArray(Subscriber[]::new)) {
+            subscriber.send(entry, moment, nowNanos);
+        }
+    }
+
     private void sendWhenFiltered(Env env, List<RowBatch> rows, Moment moment) {
-        List<Subscriber> readers = List.copyOf(subscribers);
-        CompletableFuture<Update> update = new Query(filter, Changes.of(rows), Changes.NONE)
-                .run(env, () -> !readers.stream().allMatch(Subscriber::isClosed))
-                .thenApply(passed -> new Update(moment, passed));
-        Mailbox.Entry entry = new Mailbox.Entry(update, 0);
-        readers.forEach(subscriber -> subscriber.sendWhenComputed(entry, moment));
+        SharedAnswer.send(env, new Query(filter, Changes.of(rows), Changes.NONE), moment, subscribers);
     }
 
     void discard() {

@@ -22,6 +22,10 @@ public final class ArgumentBinder {
         Query query = ((Statement.Select) select.statement()).query();
         return Context.bind(environment, List.of(), 0, context -> {
             Selection arguments = new QueryBinder(context).bind(query, Scope.root(Clause.FROM));
+            if (!arguments.rel().columns().isEmpty()) {
+                throw SqlException.unsupported(
+                        "an aggregate, window or set-returning function in an argument of EXECUTE");
+            }
             List<Expr> given = arguments.values();
             List<Expr> converted = IntStream.range(0, types.size())
                     .mapToObj(i -> convert(context, given.get(i), types.get(i), i + 1))

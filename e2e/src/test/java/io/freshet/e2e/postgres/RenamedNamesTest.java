@@ -1,0 +1,38 @@
+package io.freshet.e2e.postgres;
+
+import java.sql.Connection;
+import java.util.List;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A statement that follows DDL in PostgreSQL goes by the new names. */
+class RenamedNamesTest {
+    private static final String SWAP =
+            "ALTER TABLE prices RENAME TO x; ALTER TABLE staging RENAME TO prices; ALTER TABLE x RENAME TO staging";
+
+    @Test
+    void aQueryOrAViewNeverReadsWhatUsedToHaveTheName() throws SQLException {
+        try (Following database = Following.start(
+                        "swapped",
+                        Following.shared(1),
+                        "CREATE TABLE prices (id int PRIMARY KEY, net int); INSERT INTO prices VALUES (1, 0)",
+                        "CREATE TABLE staging (id int PRIMARY KEY, net int); INSERT INTO staging VALUES (1, 1)");
+                Connection upstream = database.connect(database.primary);
+                Connection freshet = Following.freshet().connect(1)) {
+            Following.rows(freshet, "SET statement_timeout = '2min'", "TABLE swapped.prices");
+            for (int turn = 1; turn <= 6; turn++) {
+                Following.rows(upstream, SWAP);
+                List<String> shown = turn <= 3
+                        ? Following.rows(freshet, "SELECT net FROM swapped.prices")
+                        : Following.rows(
+                                freshet,
+                                "CREATE MATERIALIZED VIEW swapped_" + turn + " AS SELECT net FROM swapped.prices",
+                                "TABLE swapped_" + turn);
+                assertThat(shown).as("turn " + turn).containsExactly("" + turn % 2);
+            }
+            Following.rows(upstream, "ALTER TABLE prices ADD gross int DEFAULT 7");
+            assertThat(database.read("SELECT gross FROM swapped.prices")).containsExactly("7");
+        }
+    }
+}

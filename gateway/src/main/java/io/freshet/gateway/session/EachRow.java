@@ -1,0 +1,88 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowReader;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.transaction.SourceWork;
+import io.freshet.plan.Write;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult.Effect;
+import io.freshet.store.rows.Batches;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a write once for each row of a query, in calls of modest size. */
+final class EachRow {
+    private static final int ROWS_PER_CALL = 4096;
+    private static final int BYTES_PER_CALL = 1 << 20;
+
+    private final Job job;
+    private final SourceWork source;
+    private final Write write;
+    private final int width;
+    private final long nowMicros;
+    private final List<RowBatch> returned = new ArrayList<>();
+    private List<Operation> unsent = new ArrayList<>();
+    private long unsentBytes;
+    private long changed;
+
+    /** The first {@code width} columns of a row are the write's parameters. */
+    EachRow(Job job, SourceWork source, Write write, int width, long nowMicros) {
+        this.job = job;
+        this.source = source;
+        this.write = write;
+        this.width = width;
+        this.nowMicros = nowMicros;
+    }
+
+    CompletableFuture<Done> writeAll(RowCursor rows) {
+        CompletableFuture<Long> read = rows.read(
+                job,
+                RowCursor.ALL,
+                this::add,
+                () -> unsent.size() >= ROWS_PER_CALL || unsentBytes >= BYTES_PER_CALL ? send() : Futures.done());
+        return Futures.andFinally(read, rows::close).thenCompose(_ -> unsent.isEmpty() ? Futures.done() : send());
+    }
+
+    long changed() {
+        return changed;
+    }
+
+    List<RowBatch> returned() {
+        return returned;
+    }
+
+    private void add(RowReader row) {
+        byte[] parameters = Writes.first(width, row);
+        unsentBytes += parameters.length;
+        unsent.add(new Operation.Change(write, parameters, nowMicros));
+    }
+
+    private CompletableFuture<Done> send() {
+        List<Operation> call = unsent;
+        long bytes = unsentBytes;
+        unsent = new ArrayList<>();
+        unsentBytes = 0;
+        job.memory().add(bytes);
+        return source.write(job, call).thenApply(effects -> {
+            // Each effect has batches of its own, which take more room than their few rows.
+            Batches rows = new Batches();
+            for (Effect effect : effects) {
+                changed += effect.count();
+                for (RowBatch batch : effect.rows()) {
+                    for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                        rows.add(row);
+                    }
+                }
+            }
+            List<RowBatch> packed = rows.take();
+            job.memory().add(Batches.byteSize(packed) - bytes);
+            returned.addAll(packed);
+            return Done.DONE;
+        });
+    }
+}

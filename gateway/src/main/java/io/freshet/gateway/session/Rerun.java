@@ -1,0 +1,101 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.wire.Frontend;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The way back to the start of a transaction that writes, for as long as its client has been sent nothing of it. Such a
+ * transaction is run again when it conflicts, so writes that arrive together with their commit never do.
+ */
+final class Rerun {
+    private static final int MAX_RERUNS = 20;
+    private static final long MAX_REQUEST_BYTES = 32 << 20;
+
+    private final Session session;
+    private final List<Frontend.Request> requests = new ArrayList<>();
+    private final Claim memory = new Claim();
+    private long requestBytes;
+    private boolean possible;
+    private boolean writes;
+    private long flushes;
+    private int outputSize;
+    private long heldCursorUses;
+    private int reruns;
+    private boolean rewound;
+
+    Rerun(Session session) {
+        this.session = session;
+    }
+
+    /** Call it before each request or statement. If no transaction is open, this is where the next would start again. */
+    boolean markIfIdle() {
+        if (!session.transactions.isIdle()) {
+            return false;
+        }
+        forget();
+        possible = true;
+        flushes = session.output.flushes();
+        outputSize = session.output.size();
+        heldCursorUses = session.portals.heldUses();
+        session.prepared.mark();
+        reruns = rewound ? reruns : 0;
+        rewound = false;
+        return true;
+    }
+
+    /** Keeps a message of the extended protocol. */
+    void record(Frontend.Request request) {
+        if (isPossible()) {
+            requestBytes += Inbox.weight(request);
+            requests.add(request);
+        }
+        if (!isPossible() || requestBytes > MAX_REQUEST_BYTES || !memory.tryResize(requestBytes)) {
+            forget();
+        }
+    }
+
+    void noteWrite() {
+        writes = true;
+        if (isPossible()) {
+            session.output.hold();
+        }
+    }
+
+    /** There is no way back from here. */
+    void forget() {
+        possible = false;
+        writes = false;
+        requests.clear();
+        session.prepared.forgetMark();
+        if (requestBytes > 0) {
+            requestBytes = 0;
+            memory.release();
+        }
+    }
+
+    /** If this is a conflict that the client needn't see, takes the session back to the mark, and says so. */
+    boolean rewind(Throwable failure) {
+        if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                || !writes
+                || !isPossible()
+                || reruns == MAX_RERUNS) {
+            return false;
+        }
+        session.transactions.rollback();
+        session.output.cut(outputSize);
+        session.prepared.restore();
+        session.inbox.putBack(requests);
+        session.transactions.expectRerun(++reruns);
+        rewound = true;
+        forget();
+        return true;
+    }
+
+    private boolean isPossible() {
+        return possible && flushes == session.output.flushes() && heldCursorUses == session.portals.heldUses();
+    }
+}

@@ -1,0 +1,12 @@
+package io.freshet.gateway.limit;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ConnectionLimitTest {
+    @Test
+    void clientsLeaveFilesForTheGatewayItself() {
+        assertThat(ConnectionLimit.of(20_000, 1024)).isEqualTo(new ConnectionLimit(384, 512));
+        assertThat(ConnectionLimit.of(20_000, 1 << 20).served()).isEqualTo(20_000);
+    }
+}

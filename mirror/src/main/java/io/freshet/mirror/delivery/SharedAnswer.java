@@ -1,0 +1,52 @@
+package io.freshet.mirror.delivery;
+
+import io.freshet.core.Moment;
+import io.freshet.mirror.Update;
+import io.freshet.mirror.contents.Query;
+import io.freshet.runtime.Env;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+
+/** An update that is computed once for several subscribers, and broken off if they all leave. */
+final class SharedAnswer {
+    private final Deque<Subscriber> readers;
+    private final Moment moment;
+    private final Mailbox.Entry entry;
+    private boolean abandoned;
+
+    private SharedAnswer(Env env, Query query, Moment moment, List<Subscriber> first) {
+        this.readers = new ArrayDeque<>(first);
+        this.moment = moment;
+        this.entry = new Mailbox.Entry(query.run(env, this::isWanted).thenApply(rows -> new Update(moment, rows)), 0);
+    }
+
+    /** Starts the query, and gives its answer a place in these subscribers' streams. */
+    static SharedAnswer send(Env env, Query query, Moment moment, Collection<Subscriber> subscribers) {
+        List<Subscriber> first = List.copyOf(subscribers);
+        SharedAnswer answer = new SharedAnswer(env, query, moment, first);
+        first.forEach(subscriber -> subscriber.sendWhenComputed(answer.entry, moment));
+        return answer;
+    }
+
+    /** Sends it to one more, unless it has been broken off. */
+    boolean alsoTo(Subscriber subscriber) {
+        synchronized (this) {
+            if (abandoned) {
+                return false;
+            }
+            readers.add(subscriber);
+        }
+        subscriber.sendWhenComputed(entry, moment);
+        return true;
+    }
+
+    private synchronized boolean isWanted() {
+        while (!readers.isEmpty() && readers.getFirst().isClosed()) {
+            readers.removeFirst();
+        }
+        abandoned = readers.isEmpty();
+        return !abandoned;
+    }
+}
