@@ -46,7 +46,11 @@ async function follow(gateway) {
     pending = events.pop();
     for (const [kind, data] of events.map((event) => event.split("\ndata: "))) {
       if (kind === "event: error") throw JSON.parse(data);
-      if (kind.startsWith("id: ")) apply(JSON.parse(data));
+      if (kind === "event: lag") tell("status", `Behind, waiting for ${JSON.parse(data).waiting_for}`);
+      if (kind.startsWith("id: ")) {
+        tell("status", `Following ${gateway}`);
+        apply(JSON.parse(data));
+      }
     }
   }
 }

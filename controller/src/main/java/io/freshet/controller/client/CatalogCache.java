@@ -1,15 +1,15 @@
 package io.freshet.controller.client;
 
-import io.freshet.plan.access.ScramVerifier;
-import java.nio.charset.StandardCharsets;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.CodecException;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.access.ScramVerifier;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +126,8 @@ final class CatalogCache {
                 if (saved.checksum() == checksum(env, saved.snapshot())) {
                     return Optional.of(Catalog.of(SNAPSHOT.decode(saved.snapshot())));
                 }
-                LOG.warn("Ignoring the saved copy of the catalog, which is damaged, or not this cluster's or this release's");
+                LOG.warn(
+                        "Ignoring the saved copy of the catalog, which is damaged, or not this cluster's or this release's");
             } catch (DiskException | CodecException e) {
                 LOG.warn("Ignoring the saved copy of the catalog: {}", e.getMessage());
             }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class ControllerClient {
     private final LagClock clock;
     private @Nullable CatalogWriter writer;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
+    private volatile Map<Long, List<String>> workersOfRun = Map.of();
     private volatile Frontier heads = Frontier.EMPTY;
     private volatile Map<Long, Watch.Group> groupOfView = Map.of();
 
@@ -170,6 +172,14 @@ public final class ControllerClient {
         return call(new ControllerCalls.GetLoad(), READ_TIMEOUT, (reply, result) -> {
             List<RunLoad> runs = ((ControllerCalls.Load) reply).runs();
             viewLoads = ViewLoad.byView(runs);
+            workersOfRun = runs.stream()
+                    .collect(Collectors.toMap(
+                            RunLoad::run,
+                            run -> run.ranges().stream()
+                                    .map(RunLoad.Range::worker)
+                                    .distinct()
+                                    .toList(),
+                            (first, _) -> first));
             result.complete(runs);
         });
     }
@@ -193,6 +203,12 @@ public final class ControllerClient {
     public List<String> workers(long view) {
         Watch.Group group = groupOfView.get(view);
         return group == null ? List.of() : group.workers();
+    }
+
+    /** The same, given the run that a store has leased it to. One that has lost its lease, or died, may still claim it. */
+    public List<String> workers(long view, @Nullable Long holder) {
+        List<String> holding = holder == null ? List.of() : workersOfRun.getOrDefault(holder, List.of());
+        return holding.isEmpty() ? workers(view) : holding;
     }
 
     /** Why the view is stalled, or null if the controller knows of no reason. */

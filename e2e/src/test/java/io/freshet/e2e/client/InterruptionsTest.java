@@ -32,7 +32,10 @@ class InterruptionsTest {
     @Test
     void aCursorDoesNotSkipTheBatchThatFailed() throws SQLException {
         try (Client client = Client.of(1)) {
-            client.run("CREATE TABLE orders.divisors (n int PRIMARY KEY)", "INSERT INTO orders.divisors VALUES (0), (1)", "DECLARE c CURSOR WITH HOLD FOR SELECT 1 / n FROM orders.divisors");
+            client.run(
+                    "CREATE TABLE orders.divisors (n int PRIMARY KEY)",
+                    "INSERT INTO orders.divisors VALUES (0), (1)",
+                    "DECLARE c CURSOR WITH HOLD FOR SELECT 1 / n FROM orders.divisors");
             assertThat(client.error("FETCH 1 FROM c")).isEqualTo("22012");
             assertThat(client.error("FETCH 1 FROM c")).isEqualTo("22012");
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.freshet.e2e.TestCluster;
 import io.freshet.e2e.watch.Site;
 import io.freshet.runtime.config.Role;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -79,7 +80,8 @@ class SmallGatewayTest {
                 for (int i = 0; i < 80; i++) {
                     var _ = threads.submit(() -> {
                         try (Socket socket = new Socket(
-                                "127.0.0.1", cluster.config().node("gateway-1").httpPort())) {
+                                InetAddress.getLoopbackAddress(),
+                                cluster.config().node("gateway-1").httpPort())) {
                             socket.getOutputStream().write(requests);
                             return socket.getInputStream().readAllBytes();
                         }

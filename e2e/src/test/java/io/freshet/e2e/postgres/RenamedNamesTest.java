@@ -1,10 +1,11 @@
 package io.freshet.e2e.postgres;
 
-import java.sql.Connection;
-import java.util.List;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A statement that follows DDL in PostgreSQL goes by the new names. */
 class RenamedNamesTest {

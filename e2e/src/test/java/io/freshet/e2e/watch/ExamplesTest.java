@@ -144,6 +144,23 @@ class ExamplesTest {
         }
     }
 
+    @Test
+    @Order(4)
+    void theBrowserSaysWhenItsViewIsStalled() {
+        List<String> workers = List.of("worker-1", "worker-2");
+        try (Page page = openPage(2, 1)) {
+            page.click("#login button");
+            assertThat(page.locator("#live")).containsText("orders:");
+            workers.forEach(cluster::pause);
+            try {
+                assertThat(page.locator("#status")).containsText("Behind, waiting for");
+            } finally {
+                workers.forEach(cluster::resume);
+            }
+            assertThat(page.locator("#status")).containsText("Following");
+        }
+    }
+
     private static Page openPage(int first, int second) {
         Page page = browser.open(EXAMPLES.resolve("browser/index.html").toUri().toString());
         page.fill(

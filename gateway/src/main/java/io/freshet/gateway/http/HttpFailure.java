@@ -1,5 +1,6 @@
 package io.freshet.gateway.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
@@ -13,9 +14,13 @@ final class HttpFailure extends RuntimeException {
     private final transient SqlError error;
 
     HttpFailure(HttpResponseStatus status, SqlState state, String message) {
-        super(message, null, false, false);
+        this(status, new SqlError(state, message));
+    }
+
+    private HttpFailure(HttpResponseStatus status, SqlError error) {
+        super(error.message(), null, false, false);
         this.status = status;
-        this.error = new SqlError(state, message);
+        this.error = error;
     }
 
     static HttpFailure noSuchPage() {
@@ -35,7 +40,7 @@ final class HttpFailure extends RuntimeException {
             case CANNOT_CONNECT_NOW, QUERY_CANCELED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         };
-        return new HttpFailure(status, error.state(), error.message());
+        return new HttpFailure(status, error);
     }
 
     HttpResponseStatus status() {
@@ -43,9 +48,7 @@ final class HttpFailure extends RuntimeException {
     }
 
     String toJson() {
-        return Json.object()
-                .put("code", error.state().code())
-                .put("message", error.message())
-                .toString();
+        ObjectNode json = Json.object().put("code", error.state().code()).put("message", error.message());
+        return (error.detail() == null ? json : json.put("detail", error.detail())).toString();
     }
 }

@@ -89,12 +89,13 @@ final class ViewRoutes {
                             request.after(),
                             cluster.minFrontier(request.settings()),
                             request.settings().progressInterval());
-                    return feeds.open(job, user, login, subscription, lag -> {
+                    CompletableFuture<Feed> opened = feeds.open(job, user, login, subscription, lag -> {
                         if (exchange.hasBegun()) {
                             exchange.body().write(Events.lag(lag));
                             exchange.body().flush();
                         }
                     });
+                    return cluster.failingRows().name(job, user, List.of(request.view()), opened);
                 })
                 .thenCompose(feed -> stream(job, exchange, feed));
     }

@@ -1,8 +1,8 @@
 package io.freshet.gateway.limit;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /**

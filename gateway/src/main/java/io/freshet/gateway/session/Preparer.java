@@ -62,9 +62,7 @@ final class Preparer {
                     new PreparedStatement(statement, new Shape(declared, null), bytes));
         }
         return session.cluster
-                .withCurrentCatalog(
-                        job,
-                        () -> new FollowedNames(session).plan(job, statement))
+                .withCurrentCatalog(job, () -> new FollowedNames(session).plan(job, statement))
                 .thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
     }
 

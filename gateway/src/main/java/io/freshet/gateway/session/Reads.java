@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import java.util.ArrayList;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -37,10 +36,10 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** SELECT and SUBSCRIBE: on their own, in a COPY, or behind a cursor. */
@@ -123,7 +122,8 @@ final class Reads {
                         ? analyze(job, planned, bindings)
                         : CompletableFuture.completedFuture(List.<String>of()))
                 .thenApply(lines::addAll)
-                .thenCompose(_ -> Futures.all(planned.query().views().stream().map(views::explain).toList()))
+                .thenCompose(_ -> Futures.all(
+                        planned.query().views().stream().map(views::explain).toList()))
                 .thenApply(ofViews -> {
                     for (List<String> own : ofViews) {
                         lines.add("");

@@ -39,7 +39,7 @@ final class StatementRunner {
         this.preparer = new Preparer(session);
         this.commands = new Commands(session, preparer);
         this.writes = new Writes(session, reads);
- this.names = new FollowedNames(session);
+        this.names = new FollowedNames(session);
     }
 
     /** The columns that a command gives, or null if it gives no rows. */
@@ -103,23 +103,22 @@ final class StatementRunner {
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
         session.transactions.checkQueuedWrites();
         Transaction transaction = session.transactions.current();
-        return names.plan(job, invocation.statement())
-                .thenCompose(planned -> {
-                    checkShape(invocation, planned);
-                    Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
-                    if (planned.prepared().statement() instanceof Bound.Modify
-                            && planned.prepared().sessionCalls().isEmpty()) {
-                        return run(job, planned, given);
-                    }
-                    Supplier<CompletableFuture<Result>> run = () -> SessionCalls.answer(
-                                    session, reads, job, invocation.statement().syntax(), planned, given)
-                            .thenCompose(bindings -> run(job, planned, bindings));
-                    return session.transactions
-                            .settle(job)
-                            .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
-                                    ? session.transactions.withoutConflict(job, run)
-                                    : run.get());
-                });
+        return names.plan(job, invocation.statement()).thenCompose(planned -> {
+            checkShape(invocation, planned);
+            Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
+            if (planned.prepared().statement() instanceof Bound.Modify
+                    && planned.prepared().sessionCalls().isEmpty()) {
+                return run(job, planned, given);
+            }
+            Supplier<CompletableFuture<Result>> run = () -> SessionCalls.answer(
+                            session, reads, job, invocation.statement().syntax(), planned, given)
+                    .thenCompose(bindings -> run(job, planned, bindings));
+            return session.transactions
+                    .settle(job)
+                    .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
+                            ? session.transactions.withoutConflict(job, run)
+                            : run.get());
+        });
     }
 
     private static void checkShape(Invocation invocation, Planned planned) {

@@ -1,14 +1,12 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.plan.ColumnUse;
-import java.util.Iterator;
-import io.freshet.plan.Plan;
-import java.util.function.UnaryOperator;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.gateway.query.CompiledQuery;
 import io.freshet.gateway.system.SystemFunctions;
+import io.freshet.plan.ColumnUse;
+import io.freshet.plan.Plan;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
@@ -18,8 +16,10 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.SessionCall;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -164,10 +164,11 @@ public final class CallUses {
         return switch (statement) {
             case Bound.Select select -> {
                 List<Expr> all = new ArrayList<>(List.of(select.offset(), select.limit()));
-                var _ = withoutUnread(select.plan(), ColumnUse.all(select.plan())).mapExpressions(expr -> {
-                    all.add(expr);
-                    return expr;
-                });
+                var _ = withoutUnread(select.plan(), ColumnUse.all(select.plan()))
+                        .mapExpressions(expr -> {
+                            all.add(expr);
+                            return expr;
+                        });
                 yield all;
             }
             case Bound.Subscribe subscribe ->
@@ -187,12 +188,15 @@ public final class CallUses {
     /** The plan with NULL in each column that nothing reads, since an error there never surfaces. */
     private static Plan withoutUnread(Plan node, BitSet read) {
         UnaryOperator<List<Expr>> blank = row -> IntStream.range(0, row.size())
-                .mapToObj(i -> read.get(i) ? row.get(i) : Exprs.nullOf(row.get(i).type()))
+                .mapToObj(
+                        i -> read.get(i) ? row.get(i) : Exprs.nullOf(row.get(i).type()))
                 .toList();
         Iterator<BitSet> used = ColumnUse.ofInputs(node, read).iterator();
         return switch (node.mapInputs(input -> withoutUnread(input, used.next()))) {
             case Plan.Project(Plan input, List<Expr> outputs) -> new Plan.Project(input, blank.apply(outputs));
-            case Plan.Values values -> new Plan.Values(values.types(), values.rows().stream().map(blank).toList());
+            case Plan.Values values ->
+                new Plan.Values(
+                        values.types(), values.rows().stream().map(blank).toList());
             case Plan other -> other;
         };
     }

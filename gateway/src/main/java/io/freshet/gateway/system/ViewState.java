@@ -83,7 +83,7 @@ public record ViewState(
                 stall == null && failing ? FAILING : stall,
                 failing,
                 status == null ? null : status.holder(),
-                cluster.controller().workers(view.id()),
+                cluster.controller().workers(view.id(), status == null ? null : status.holder()),
                 published != null && cluster.controller().isSettled(view.id()),
                 load == null ? null : load.cores(),
                 load == null ? null : load.stateBytes(),

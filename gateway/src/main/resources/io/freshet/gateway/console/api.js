@@ -4,9 +4,10 @@ const TIMEOUT_MS = 5000;
 
 /** The gateway's refusal, with its SQLSTATE. */
 export class Refusal extends Error {
-  constructor({ code, message }) {
+  constructor({ code, message, detail }) {
     super(message);
     this.code = code;
+    this.explanation = detail ? `${message}. ${detail}` : message;
   }
 }
 

@@ -45,7 +45,7 @@ export function showFreshness(seconds) {
   const read = pointed ?? history.at(-1);
   show(
     byId("legend"),
-    el("span", {}, pointed ? `${Math.round((scale.now - pointed.at_ms) / 1000)} s ago` : "now"),
+    el("span", { class: "present" }, pointed ? `${Math.round((scale.now - pointed.at_ms) / 1000)} s ago` : "now"),
     el("span", { class: "dot accent" }, `median ${duration(read?.median_ms)}`),
     el("span", { class: "dot late" }, `worst ${duration(read?.worst_ms)}`),
   );
@@ -83,8 +83,10 @@ function lagAxis({ y, most, right }) {
 function timeAxis({ x, now, span, right }, y) {
   const step = span > 2 * SHORTEST_SPAN_MS ? 60_000 : 20_000;
   const marks = Array.from({ length: Math.floor(span / step) }, (_, i) => (i + 1) * step);
+  const present = label(right, y, "now");
+  present.classList.add("present");
   return [
-    label(right, y, "now"),
+    present,
     marks.map((ago) => label(x(now - ago), y, ago % 60_000 ? `−${ago / 1000} s` : `−${ago / 60_000} min`, "middle")),
   ];
 }

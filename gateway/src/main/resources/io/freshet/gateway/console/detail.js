@@ -83,7 +83,7 @@ const fact = (term, content) => [el("dt", {}, term), el("dd", {}, content)];
 
 function standing({ waiting_for, lag_ms, failing }) {
   if (failing) return el("p", { class: "notice bad" }, "Its query fails. It recovers when the row is mended.");
-  if (!waiting_for) return el("p", { class: "notice good" }, "It is keeping up, and waits for nothing.");
+  if (!waiting_for) return el("p", { class: "notice good present" }, "It is keeping up, and waits for nothing.");
   const filling = lag_ms === undefined;
   return el(
     "p",

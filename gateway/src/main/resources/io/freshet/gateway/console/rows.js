@@ -7,13 +7,15 @@ import { changesOf, TooBig } from "./stream.js";
 import { Table } from "./table.js";
 
 const MAX_ROWS = 50_000;
+const SAMPLE_ROWS = 1000;
+const DIGIT_PIXELS = 9;
 const DRAW_PERIOD_MS = 200;
 const HIGHLIGHT_MS = 1000;
 const RETRY_MS = 2000;
 
 const form = byId("row-filter");
 const table = new Table(byId("rows"), [], {
-  empty: "No rows.",
+  empty: () => (isKnown ? "No rows." : ""),
   rowClass: (entry) => performance.now() - entry.changedAt < HIGHLIGHT_MS && "changed",
 });
 
@@ -25,6 +27,7 @@ let subscription = new AbortController();
 let contents = new Map();
 let changedAt = Number.NEGATIVE_INFINITY;
 let drawnAt = 0;
+let isKnown = false;
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -33,6 +36,10 @@ form.addEventListener("submit", (event) => {
   resubscribe();
 });
 
+// Esc and the box's own button empty it without submitting.
+form.elements.value.addEventListener("input", ({ target }) => {
+  if (target.value === "" && Object.keys(filter).length > 0) form.requestSubmit();
+});
 // A browser opens only six connections to a gateway, so tabs out of sight give theirs up.
 document.addEventListener("visibilitychange", resubscribe);
 
@@ -68,8 +75,8 @@ async function resubscribe() {
         showSample(failure.changes);
         return;
       }
-      replaceContents([]);
-      tell(failure instanceof Refusal ? failure.message : "The gateway doesn't answer. Trying again.");
+      forgetContents("unknown");
+      tell(failure instanceof Refusal ? failure.explanation : "The gateway doesn't answer. Trying again.");
       await sleep(RETRY_MS);
     }
   }
@@ -77,8 +84,7 @@ async function resubscribe() {
 
 async function follow(signal) {
   let first = true;
-  replaceContents([]);
-  show(byId("row-count"), "waiting");
+  forgetContents("waiting");
   for await (const changes of changesOf(view.view.name, filter, signal)) {
     if (first) {
       replaceContents(changes);
@@ -88,9 +94,11 @@ async function follow(signal) {
       apply(changes, changedAt);
     }
     first = false;
-    if (contents.size > MAX_ROWS) throw new TooBig([]);
+    if (contents.size > MAX_ROWS) throw new TooBig(sample());
   }
 }
+
+const sample = () => [...contents.values()].slice(0, SAMPLE_ROWS).map(({ row, copies }) => ({ diff: copies, row }));
 
 function showSample(changes) {
   replaceContents(changes);
@@ -98,7 +106,13 @@ function showSample(changes) {
   tell("This view is too big to follow whole, so these rows stand still. Filter it to see rows change.");
 }
 
-function replaceContents(changes) {
+function forgetContents(state) {
+  replaceContents([], false);
+  show(byId("row-count"), state);
+}
+
+function replaceContents(changes, known = true) {
+  isKnown = known;
   contents = new Map();
   changedAt = Number.NEGATIVE_INFINITY;
   apply(changes, changedAt);
@@ -139,10 +153,25 @@ function column({ name, is_number }, place) {
   return {
     title: name,
     number: is_number,
-    value: unlessNull(is_number ? (entry) => Number(text(entry)) : text),
+    value: unlessNull(text),
+    compare: is_number ? compareNumbers : undefined,
+    // A number that is cut short reads as another.
+    widthOf: is_number
+      ? (entry) => DIGIT_PIXELS * `${entry.copies > 1 ? `${entry.copies} x ` : ""}${text(entry)}`.length
+      : undefined,
     cell: (entry) => [
       place === 0 && entry.copies > 1 && el("span", { class: "quiet" }, `${entry.copies} × `),
       unlessNull(text)(entry) ?? el("span", { class: "quiet" }, "null"),
     ],
   };
+}
+
+/** Compares numbers' texts. Those that one double stands for are told apart by their digits. */
+function compareNumbers(a, b) {
+  const rough = Number(a) - Number(b);
+  if (rough || ![a, b].every((text) => /^-?\d+(\.\d+)?$/.test(text))) return rough || 0;
+  const parts = [a, b].map((text) => text.split("."));
+  const scale = Math.max(...parts.map(([, fraction = ""]) => fraction.length));
+  const [first, second] = parts.map(([whole, fraction = ""]) => BigInt(whole + fraction.padEnd(scale, "0")));
+  return Number(first > second) - Number(first < second);
 }

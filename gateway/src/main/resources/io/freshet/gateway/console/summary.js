@@ -26,9 +26,12 @@ export function showSummary(state, latest) {
   showReasons(waiting);
 }
 
-export function showLostContact(failure) {
+/** `ageMs` is how old the figures on the page are, if it has any. */
+export function showLostContact(failure, ageMs) {
   document.body.classList.add("out-of-date");
-  showVerdict("bad", failure instanceof Refusal ? failure.message : "The gateway doesn't answer. Trying again");
+  const why = failure instanceof Refusal ? failure.message : "The gateway doesn't answer. Trying again";
+  showVerdict("bad", ageMs === undefined ? why : `${why}. These figures are ${Math.floor(ageMs / 1000)} s old`);
+  show(byId("summary"), lagTile("Median lag"), lagTile("Worst lag"));
 }
 
 function verdict(state, waiting, silent) {

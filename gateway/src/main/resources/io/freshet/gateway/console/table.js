@@ -2,12 +2,15 @@ import { el, show } from "./dom.js";
 
 const ROW_HEIGHT = 30;
 const SPARE_ROWS = 8;
+const USUAL_WIDTH = 110;
+const CELL_PADDING = 16;
 
 /**
  * A sortable table that draws only the rows in sight, so that its size costs little.
  *
  * A column has a `title`, a `value` to sort by and optionally a `cell` to show, a `width` in pixels, and `number` if it
- * is aligned right and sorted from the biggest. Unknown values come last.
+ * is aligned right and sorted from the biggest. Unknown values come last. It may have its own way to `compare` values,
+ * and tell the `widthOf` a row's cell, which is then never cut short.
  */
 export class Table {
   #scroller;
@@ -16,7 +19,10 @@ export class Table {
   #rows = [];
   #sort;
 
-  /** The options are `empty` (the text for no rows), `sortBy` (a column's place) and `rowClass`. */
+  /**
+   * The options are `empty` (the text for no rows, or what gives it), `sortBy` (a column's place), `rowClass` and
+   * `nameOf`. Rows that have names keep their places under the pointer, so that a click hits the one that was meant.
+   */
   constructor(scroller, columns, options) {
     this.#scroller = scroller;
     this.#options = options;
@@ -36,11 +42,27 @@ export class Table {
   }
 
   setRows(rows) {
-    const { value } = this.#columns[this.#sort.place] ?? { value: () => 0 };
+    const { nameOf } = this.#options;
+    if (nameOf && this.#rows.length > 0 && this.#scroller.matches(":hover")) {
+      const places = new Map(this.#rows.map((row, place) => [nameOf(row), place]));
+      const placeOf = (row) => places.get(nameOf(row)) ?? places.size;
+      this.#rows = rows.toSorted((a, b) => placeOf(a) - placeOf(b));
+      this.draw();
+    } else {
+      this.#sortRows(rows);
+    }
+  }
+
+  #sortRows(rows) {
+    const { value, compare = comparePlainly } = this.#columns[this.#sort.place] ?? { value: () => 0 };
     const sign = this.#sort.descending ? -1 : 1;
     this.#rows = rows
       .map((row) => ({ row, key: value(row) }))
-      .sort((a, b) => (a.key === undefined) - (b.key === undefined) || sign * compare(a.key, b.key))
+      .sort((a, b) =>
+        a.key === undefined || b.key === undefined
+          ? (a.key === undefined) - (b.key === undefined)
+          : sign * compare(a.key, b.key),
+      )
       .map(({ row }) => row);
     this.draw();
   }
@@ -50,7 +72,12 @@ export class Table {
     const size = Math.ceil(clientHeight / ROW_HEIGHT) + 2 * SPARE_ROWS;
     const first = Math.max(Math.min(Math.floor(scrollTop / ROW_HEIGHT) - SPARE_ROWS, this.#rows.length - size), 0);
     const inSight = this.#rows.slice(first, first + size);
-    const width = this.#columns.reduce((sum, column) => sum + (column.width ?? 110), 0);
+    const widths = this.#columns.map(({ width, widthOf }) => {
+      const needed = widthOf ? Math.max(0, ...inSight.map(widthOf)) + CELL_PADDING : 0;
+      return needed > USUAL_WIDTH ? needed : width;
+    });
+    const width = widths.reduce((sum, each) => sum + (each ?? USUAL_WIDTH), 0);
+    const { empty } = this.#options;
     show(
       this.#scroller,
       el(
@@ -62,7 +89,7 @@ export class Table {
           el(
             "tr",
             {},
-            this.#columns.map((column, place) => this.#heading(column, place)),
+            this.#columns.map((column, place) => this.#heading(column, widths[place], place)),
           ),
         ),
         el(
@@ -73,7 +100,7 @@ export class Table {
           spacer(this.#rows.length - first - inSight.length),
         ),
       ),
-      this.#rows.length === 0 && el("p", { class: "empty" }, this.#options.empty),
+      this.#rows.length === 0 && el("p", { class: "empty" }, typeof empty === "function" ? empty() : empty),
     );
   }
 
@@ -81,10 +108,10 @@ export class Table {
     const descending = place === this.#sort.place ? !this.#sort.descending : this.#columns[place].number;
     this.#sort = { place, descending };
     this.#scroller.scrollTop = 0;
-    this.setRows(this.#rows);
+    this.#sortRows(this.#rows);
   }
 
-  #heading({ title, width, number }, place) {
+  #heading({ title, number }, width, place) {
     const order = place === this.#sort.place && (this.#sort.descending ? "descending" : "ascending");
     return el(
       "th",
@@ -105,7 +132,7 @@ export class Table {
 
 const spacer = (rows) => el("tr", { class: "spacer", style: `height: ${rows * ROW_HEIGHT}px` }, el("td", {}));
 
-function compare(a, b) {
+function comparePlainly(a, b) {
   if (a < b) return -1;
   return a > b ? 1 : 0;
 }

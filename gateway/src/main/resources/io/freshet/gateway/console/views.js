@@ -20,7 +20,7 @@ const table = new Table(
     },
     { title: "Sources, or its wait", value: (view) => view.waiting_for ?? view.sources.join(), cell: standing },
   ],
-  { empty: "No views match.", rowClass: (view) => view.name === pickedView() && "picked" },
+  { empty: "No views match.", nameOf: (view) => view.name, rowClass: (view) => view.name === pickedView() && "picked" },
 );
 
 const typed = byId("view-search");

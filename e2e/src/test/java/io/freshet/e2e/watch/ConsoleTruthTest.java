@@ -1,0 +1,120 @@
+package io.freshet.e2e.watch;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import io.freshet.e2e.TestCluster;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The console in a real browser, where it would be easy to show what isn't so. */
+class ConsoleTruthTest {
+    private static Site site;
+    private static Chromium browser;
+
+    @BeforeAll
+    static void start() {
+        site = Site.of(TestCluster.shared().gateway(1));
+        browser = new Chromium();
+        run(
+                "CREATE TABLE shipments.truth (id bigint PRIMARY KEY)",
+                "INSERT INTO shipments.truth SELECT generate_series(0, 59999)",
+                "CREATE MATERIALIZED VIEW truth_many AS TABLE shipments.truth",
+                "CREATE MATERIALIZED VIEW truth_huge AS SELECT 9223372036854775807 - id AS n FROM shipments.truth WHERE id < 4",
+                "SELECT count(*) FROM truth_many, truth_huge");
+    }
+
+    @AfterAll
+    static void stop() {
+        assertThat(browser.complaints).isEmpty();
+        browser.close();
+        run("DROP TABLE shipments.truth CASCADE");
+    }
+
+    @Test
+    void aViewOfManySmallRowsShowsSome() {
+        try (Page page = browser.open(site.consoleUrl() + "#view=truth_many")) {
+            assertThat(page.locator("#row-count")).hasText("a sample");
+            assertThat(page.locator("#rows .line").first()).isVisible();
+        }
+    }
+
+    @Test
+    void bigNumbersAreShownWholeAndInOrderAndEscapeEndsAFilter() {
+        String[] ascending = {"9223372036854775804", "9223372036854775805", "9223372036854775806", "9223372036854775807"
+        };
+        try (Page page = browser.open(site.consoleUrl() + "#view=truth_huge")) {
+            Locator cells = page.locator("#rows .line td");
+            assertThat(cells).hasText(ascending);
+            assertThat(cells.first().evaluate("cell => cell.scrollWidth <= cell.clientWidth"))
+                    .isEqualTo(true);
+            page.click("#rows th button");
+            assertThat(cells).hasText(List.of(ascending).reversed().toArray(String[]::new));
+
+            page.fill("#row-filter input", ascending[0]);
+            page.press("#row-filter input", "Enter");
+            assertThat(cells).hasCount(1);
+            page.press("#row-filter input", "Escape");
+            assertThat(cells).hasCount(ascending.length);
+        }
+    }
+
+    @Test
+    void aFailingViewNamesItsRowAndGivesNoCount() {
+        run("CREATE MATERIALIZED VIEW truth_failing AS SELECT 1 / (id - 3) AS share FROM shipments.truth WHERE id < 9");
+        try (Page page = browser.open(site.consoleUrl() + "#view=truth_failing")) {
+            assertThat(page.locator("#row-notice")).containsText(Pattern.compile("division by zero.*truth.*3"));
+            assertThat(page.locator("#live")).not().containsText(Pattern.compile("0 rows|No rows"));
+        } finally {
+            run("DROP MATERIALIZED VIEW truth_failing");
+        }
+    }
+
+    @Test
+    void aSilentGatewaysFiguresAreSaidToBeOld() {
+        try (Page page = browser.open(site.consoleUrl() + "#view=truth_huge")) {
+            assertThat(page.locator("#detail-facts .notice.good")).isVisible();
+            page.route(Pattern.compile("/console/(state|view)"), _ -> {});
+            assertThat(page.locator("#verdict")).containsText(Pattern.compile("These figures are \\d+ s old"));
+            assertThat(page.locator("main").innerText()).doesNotContain("now", ", live", "keeping up");
+        }
+    }
+
+    @Test
+    void viewsKeepTheirPlacesUnderThePointer() {
+        try (Page page = browser.open(site.consoleUrl())) {
+            // Each answer has the views' lags in the opposite order to the last.
+            int[] answers = {0};
+            page.route(Pattern.compile("/console/state"), route -> {
+                JsonNode state = site.state();
+                int sign = ++answers[0] % 2 == 0 ? 1 : -1;
+                state.get("views")
+                        .forEach(view -> ((ObjectNode) view)
+                                .put("lag_ms", 500 + (view.get("name").asText().equals("truth_many") ? sign : 0)));
+                route.fulfill(new Route.FulfillOptions()
+                        .setContentType("application/json")
+                        .setBody(state.toString()));
+            });
+            page.fill("#view-search", "truth_");
+            assertThat(page.locator("#views a")).hasCount(2);
+            page.click("#views th:has-text('Lag') button");
+            page.hover("#views .line");
+            List<String> order = page.locator("#views a").allTextContents();
+            for (int until = answers[0] + 3; answers[0] < until; page.waitForTimeout(200)) {
+                assertThat(page.locator("#views a").allTextContents()).isEqualTo(order);
+            }
+        }
+    }
+
+    private static void run(String... commands) {
+        TestCluster.shared().psql(commands).succeeded();
+    }
+}
