@@ -62,8 +62,13 @@ final class Spills {
 
         fetchRest(scene, report, read, "a slow cursor over " + table, rows);
         List<String> count = List.of(Integer.toString(rows / 2 + more));
-        writer.readOwnWrites();
-        scene.checkRows(Promise.EXACT, "the count of " + view, count, writer.persist("SELECT n FROM " + view));
+        String counting = "SET freshet.min_frontier = '%s'; SELECT n FROM %s".formatted(writer.readOwnWrites(), view);
+        // The costly view takes two minutes of a core, and no time is promised for it.
+        Scene.require(
+                Scene.await(
+                        Duration.ofMinutes(6), () -> writer.attempt(counting).isOk()),
+                view + " is still behind");
+        scene.checkRows(Promise.EXACT, "the count of " + view, count, writer.persist(counting));
         writer.require("DROP MATERIALIZED VIEW " + view);
         Scene.require(backingUp.onExit().join().exitValue() == 0, "the backup failed");
         checkNewReplica(scene, replicas, table, count);
