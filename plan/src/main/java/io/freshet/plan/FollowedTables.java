@@ -31,7 +31,7 @@ public final class FollowedTables {
     /** Whether a view's plan must be bound again, because a table that it reads itself is no longer as it was. */
     public boolean isStale(Plan plan) {
         return plan.find(Plan.TableScan.class).stream().anyMatch(scan -> isChanged(scan.table()))
-                && (usesAlteredRows(plan, this::isChanged)
+                && (usesAlteredRows(plan, FollowedTables::guardsWholeRows)
                         || ColumnUse.ofScans(plan).entrySet().stream()
                                 .anyMatch(use -> use.getKey() instanceof Plan.TableScan(TableDef bound)
                                         && isStale(bound, use.getValue().stream())));
@@ -128,11 +128,15 @@ public final class FollowedTables {
     private boolean usesAlteredRows(Plan plan, Predicate<TableDef> among) {
         return plan.find(Plan.TableScan.class).stream()
                         .map(Plan.TableScan::table)
-                        .filter(among)
                         .anyMatch(bound -> catalog.table(bound.id())
+                                .filter(among)
                                 .filter(now -> !now.visibleColumns().equals(bound.visibleColumns()))
                                 .isPresent())
                 && ColumnUse.usesWholeRows(plan);
+    }
+
+    private static boolean guardsWholeRows(TableDef table) {
+        return table.upstream() != null && Boolean.TRUE.equals(table.upstream().guardsWholeRows());
     }
 
     private boolean isChanged(TableDef bound) {

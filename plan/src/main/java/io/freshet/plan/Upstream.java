@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param replaces whether there was a whole copy before, from which no logged change leads to this one
  * @param collation its database's default, or null for C
  * @param encoding its database's, or null for UTF-8
+ * @param guardsWholeRows whether its columns may change only together with the views of its whole rows. Earlier releases
+ *     did not ask that, and their changes to the catalog may be replayed.
  */
 public record Upstream(
         long relation,
@@ -24,7 +26,8 @@ public record Upstream(
         boolean replaces,
         Heirs heirs,
         @Nullable Collation collation,
-        @Nullable String encoding) {
+        @Nullable String encoding,
+        @Nullable Boolean guardsWholeRows) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -43,16 +46,30 @@ public record Upstream(
         columnIds = List.copyOf(columnIds);
     }
 
+    public Upstream(
+            long relation,
+            List<Long> columnIds,
+            int retypes,
+            long copiedAt,
+            boolean replaces,
+            Heirs heirs,
+            @Nullable Collation collation,
+            @Nullable String encoding) {
+        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true);
+    }
+
     /** The first position at which the table may be read. */
     public long readyAt() {
         return Math.max(copiedAt, heirs.since());
     }
 
     public Upstream copied(long position) {
-        return new Upstream(relation, columnIds, retypes, position, replaces, heirs, collation, encoding);
+        return new Upstream(
+                relation, columnIds, retypes, position, replaces, heirs, collation, encoding, guardsWholeRows);
     }
 
     public Upstream with(Heirs others) {
-        return new Upstream(relation, columnIds, retypes, copiedAt, replaces, others, collation, encoding);
+        return new Upstream(
+                relation, columnIds, retypes, copiedAt, replaces, others, collation, encoding, guardsWholeRows);
     }
 }

@@ -3,7 +3,9 @@ package io.freshet.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
+import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.AggregateParts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,20 @@ class FollowedTablesTest {
         Frontier any = Frontier.of("shop", 100);
         assertThat(having(BOUND).unreadyAt(VIEW, any)).isEmpty();
         assertThat(having(table(3, "t", ID)).unreadyAt(VIEW, any)).contains(BOUND);
+    }
+
+    @Test
+    void onlyAnEarlierReleasesChangeOfColumnsMayLeaveAViewOfWholeRowsAsItIs() {
+        Expr row = new Expr.Call(AggregateParts.ROW_BYTES, List.of(new Expr.Column(0, SqlType.INT8)), SqlType.BYTEA);
+        Plan plan = new Plan.Project(new Plan.TableScan(BOUND), List.of(row));
+        TableDef wider = table(1, "t", ID, ColumnDef.of("added", SqlType.INT8));
+        List<Long> ids = List.of(1L, 2L);
+        assertThat(having(wider.with(new Upstream(1, ids, 0, 0, false, Upstream.Heirs.NONE, null, null)))
+                        .isStale(plan))
+                .isTrue();
+        assertThat(having(wider.with(new Upstream(1, ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null)))
+                        .isStale(plan))
+                .isFalse();
     }
 
     private static TableDef table(long id, String name, ColumnDef... columns) {
