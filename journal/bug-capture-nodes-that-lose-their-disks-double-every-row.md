@@ -7,7 +7,7 @@ the nodes come back on old folders.
 
 **Fix.** A snapshot first compares the log with what the controller knows: the furthest logged position, and the revision of the source's tables. If the log is behind in either, its tables
 are forgotten and all get new ids, so every view is planned and filled again. A ledger also says by which rules its copies were taken. Those of the first two releases get new ids in the same way, since
-the bugs of this round may have left them wrong.
+their bugs may have left those wrong.
 
 **Test.** `PostgresHistoriesTest.viewsAreFilledAgainWhenAllCaptureNodesComeBackOldOrEmpty`, `LedgerTest` and `PostgresUpgradeTest`.
 
