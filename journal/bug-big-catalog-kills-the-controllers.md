@@ -12,3 +12,5 @@ and refuses growth past 32 MiB. The refusal goes through the log as an inquiry, 
 **Tests.** `CatalogDeskTest`, `OversizeSimulationTest.aTransactionWithTooMuchDdlIsRefusedWhole`.
 
 **Cost.** The leader applies each change twice. Bigger catalogs can only shrink.
+
+**Left.** Controllers that a catalog has already run out of memory need a bigger heap to start, until it has shrunk.

@@ -37,12 +37,21 @@ final class Switchovers {
     /** A view is not switched to sources that have had no moment for this long. */
     private static final long STALLED_MICROS = 5_000_000;
 
+    /** A draft whose steps are long is never that close. After this long, it is enough that it keeps up. */
+    private static final long PATIENCE_MICROS = 5_000_000;
+
+    private static final long KEEPING_UP_MICROS = 10_000_000;
+
     private final Env env;
     private final ControllerState state;
     private final BiConsumer<Command, Runnable> propose;
     private final StoreInspector stores;
     private final long keptNanos;
     private final Map<Long, Long> retiredAt = new HashMap<>();
+
+    /** For each settled draft, the latest tick when it was first found settled. */
+    private final Map<Long, Long> settledAt = new HashMap<>();
+
     private int unanswered;
 
     /** {@code propose} calls back once the command has been applied. */
@@ -73,6 +82,7 @@ final class Switchovers {
                 .filter(Group::isSettled)
                 .flatMap(group -> group.views().stream())
                 .collect(Collectors.toSet());
+        settledAt.keySet().retainAll(settled);
         List<List<ViewDef>> due = replacements.switches().stream()
                 .filter(drafts -> drafts.stream()
                         .allMatch(draft -> replacements.isClosing(draft) || settled.contains(draft.id())))
@@ -114,9 +124,12 @@ final class Switchovers {
     private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status) {
         Moment published = status == null ? null : status.published();
         Moment latest = state.moments().latest(draft.sources());
-        return published != null
-                && latest != null
-                && latest.tickMicros() - published.tickMicros() < CURRENT_MICROS
+        if (published == null || latest == null) {
+            return false;
+        }
+        long since = settledAt.computeIfAbsent(draft.id(), _ -> latest.tickMicros());
+        long tolerance = published.tickMicros() - since > PATIENCE_MICROS ? KEEPING_UP_MICROS : CURRENT_MICROS;
+        return latest.tickMicros() - published.tickMicros() < tolerance
                 && state.moments().latestTickMicros() - latest.tickMicros() < STALLED_MICROS;
     }
 
