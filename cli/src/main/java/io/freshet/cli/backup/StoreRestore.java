@@ -42,13 +42,10 @@ public final class StoreRestore {
         boolean wasRunning = cluster.isRunning();
         long restore = new SecureRandom().nextLong();
         cluster.replaceFolders(voters, (voter, folder) -> {
-            if (backup.copyShard(config.node(voter).shard(), folder)) {
-                Path mark = folder.resolve(RestoreMarks.path(restore));
-                Files.createDirectories(mark.getParent());
-                Files.createFile(mark);
-            } else {
-                Files.createDirectory(folder, Durably.PRIVATE_FOLDER);
-            }
+            backup.copyShard(config.node(voter).shard(), folder);
+            Path mark = Files.createDirectories(folder, Durably.PRIVATE_FOLDER).resolve(RestoreMarks.path(restore));
+            Files.createDirectories(mark.getParent());
+            Files.createFile(mark);
         });
         for (String voter : wasRunning && config.layout() == null ? voters : List.<String>of()) {
             cluster.start(voter);

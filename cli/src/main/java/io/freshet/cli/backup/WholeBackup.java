@@ -69,19 +69,17 @@ final class WholeBackup {
     }
 
     /**
-     * Makes a verified copy of a shard's folder. It makes none, and returns false, if the backup has none, or has no checksums
+     * Makes a verified copy of a shard's folder. It makes none if the backup has none, or has no checksums
      * to tell whether its own is sound.
      */
-    boolean copyShard(int shard, Path to) throws IOException {
+    void copyShard(int shard, Path to) throws IOException {
         Path saved = folder.shardFolder(shard);
         String name = folder.nameOf(saved);
-        if (checksums == null || !checksums.lists(name)) {
-            return false;
+        if (checksums != null && checksums.lists(name)) {
+            require(Files.exists(saved), folder.root() + " lacks " + name);
+            FileTrees.copy(saved, to);
+            checksums.verify(name, to);
         }
-        require(Files.exists(saved), folder.root() + " lacks " + name);
-        FileTrees.copy(saved, to);
-        checksums.verify(name, to);
-        return true;
     }
 
     private void verify(Path file) throws IOException {

@@ -23,6 +23,11 @@ final class GoOnCommand extends ClusterCommand {
     @Option(names = "--without", required = true, paramLabel = "NODE", description = "The voter that is down.")
     private String name;
 
+    @Option(
+            names = "--accept-loss",
+            description = "Go on even if a voter's folder was empty or damaged. Acknowledged commits may be lost.")
+    private boolean acceptLoss;
+
     @Override
     void run() throws IOException {
         ClusterConfig config = cluster().config();
@@ -35,7 +40,7 @@ final class GoOnCommand extends ClusterCommand {
                     config.groupOf(lost).stream().filter(answering::contains).toList();
             require(!survivors.isEmpty(), "no other voter of " + name + "'s group is answering");
             for (String voter : survivors) {
-                admin.goOn(voter, new GoOnWithout(name));
+                admin.goOn(voter, new GoOnWithout(name, acceptLoss));
             }
             out().println(String.join(" and ", survivors) + " will go on without " + name + ".");
         }

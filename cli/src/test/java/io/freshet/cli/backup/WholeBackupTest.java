@@ -92,7 +92,7 @@ class WholeBackupTest {
         StoreRestore.run(cluster, backup.root());
 
         assertThat(cluster.folder().nodeFolder("store-1-3").resolve("log")).hasContent("monday");
-        assertThat(cluster.folder().nodeFolder("store-2-3")).isEmptyDirectory();
+        assertThat(cluster.folder().nodeFolder("store-2-3").toFile().list()).containsExactly("restored");
     }
 
     private void assertRefused(Path damaged) throws IOException {

@@ -75,6 +75,10 @@ class RepairTest {
         cluster.freshet("start", "shop-3").succeeded();
 
         assertThat(cluster.freshet("replace", "shop-2").failed()).contains("only copy", "go-on");
+        cluster.kill("shop-1");
+        FileTrees.delete(folder);
+        cluster.freshet("start", "shop-1").succeeded();
+        assertThat(cluster.freshet("go-on", "--without", "shop-2").failed()).contains("shop-1 has an empty");
 
         cluster.restart("shop-2");
         write("INSERT INTO shop.items VALUES (3) ON CONFLICT DO NOTHING");
