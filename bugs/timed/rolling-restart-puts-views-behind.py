@@ -1,0 +1,12 @@
+"""Views stay within 2 s through a rolling restart at full load, and a gateway's own clients within 5 s.
+
+Promise: P40 and P42 of docs/promises.md.
+Got, at 6086a119: views 4.0 to 18.1 s behind, and clients that moved 4.8 to 24.9 s.
+"""
+
+from harness import verdict
+from lumen import play
+
+figures = play("rolling-restart")
+worst, resumed = figures["freshness_max_ms"], figures.get("resumed_max_ms") or 0
+verdict(worst <= 2000 and resumed <= 5000, f"views were {worst} ms behind, and clients that moved {resumed} ms")
