@@ -19,6 +19,7 @@ final class Audience {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final AtomicInteger started = new AtomicInteger();
     private final AtomicInteger reconnects = new AtomicInteger();
+    private boolean hasLeft;
     private String lastText = "";
     private Frontier lastFrontier = Frontier.EMPTY;
 
@@ -40,6 +41,16 @@ final class Audience {
     /** Drops each subscriber's connection, and tells when one has reached the frontier on its next. */
     void reconnect(Frontier current, Runnable onCurrent) {
         loop.execute(run.supervisor().watched(() -> subscribers.forEach(each -> each.reconnect(current, onCurrent))));
+    }
+
+    /** Gives up a view that is gone, or is no longer the workload's. */
+    void leave() {
+        hasLeft = true;
+        run.meters().forget(freshness);
+    }
+
+    boolean hasLeft() {
+        return hasLeft;
     }
 
     /** Samples one of the subscribers that keep a sum, on their loop. */

@@ -109,7 +109,7 @@ final class Readers implements Pacer.Load {
                 }
             } else if (error.isTransient()) {
                 lost();
-            } else {
+            } else if (!run.viewsMayChange()) {
                 run.supervisor().fail("a read of " + desk.view() + " failed: " + error);
             }
         }

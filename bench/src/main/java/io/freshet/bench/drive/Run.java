@@ -23,6 +23,11 @@ public record Run(
         return meters.acks(copy.source(source));
     }
 
+    /** Whether this is the demo, whose user may drop or replace any view. */
+    boolean viewsMayChange() {
+        return history == null;
+    }
+
     /** Whether a client should keep what it is shown at this time for the oracle. */
     boolean takesSamplesAt(long time) {
         return history != null && meters.window().contains(time);

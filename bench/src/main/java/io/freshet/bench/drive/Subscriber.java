@@ -58,6 +58,9 @@ final class Subscriber implements PgConnection.Listener {
     }
 
     void connect() {
+        if (audience.hasLeft()) {
+            return;
+        }
         stage = Stage.LOGGING_IN;
         connection = PgConnection.open(audience.loop(), audience.gateways().pick(gateway), this);
         if (frontier != null) {
@@ -161,7 +164,11 @@ final class Subscriber implements PgConnection.Listener {
         if (error != null && error.sqlState().equals(TOO_OLD_TO_RESUME)) {
             canResume = false;
         } else if (error != null && !error.isTransient()) {
-            run.supervisor().fail("a subscription to " + desk.view() + " failed: " + error);
+            if (run.viewsMayChange()) {
+                audience.leave();
+            } else {
+                run.supervisor().fail("a subscription to " + desk.view() + " failed: " + error);
+            }
         }
     }
 
@@ -169,6 +176,9 @@ final class Subscriber implements PgConnection.Listener {
         if (frontier == null) {
             audience.started(isProbe, next);
             mindSilence();
+        } else if (run.viewsMayChange() && !next.sources().equals(frontier.sources())) {
+            audience.leave();
+            return;
         } else if (!next.sources().equals(frontier.sources()) || !next.covers(frontier)) {
             run.findings().wrong("a subscription to " + desk.view() + " went from " + frontier + " to " + next);
             return;

@@ -83,6 +83,10 @@ public final class Meters {
         return freshness;
     }
 
+    public void forget(ViewFreshness view) {
+        views.remove(view);
+    }
+
     /** The views whose probes have yet to receive a frontier. */
     public List<String> viewsBehind(Frontier frontier) {
         return views.stream()

@@ -1,5 +1,8 @@
 package io.freshet.bench.scenario;
 
+import java.io.Closeable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Parallel;
@@ -29,21 +32,33 @@ final class Scripts {
         List<String> replicas = stage.nodes(node -> node.role().equals("replica") && SHIPMENTS.equals(node.source()));
         int rows = (int) Math.ceil(1_000_000 * stage.scale());
         stage.waitSeconds(CALM_BEFORE);
-        stage.note("COPY of " + rows + " shipments begins, and " + replicas.getFirst() + " lags 30 s");
-        stage.cluster().lagReplay(replicas.getFirst(), LONG_LAG);
-        stage.writers().bulkLoad(stage.traffic(), rows);
-        stage.note("the COPY is acknowledged");
-        stage.waitSeconds(20);
-        stage.note("every replica of shipments lags 30 s");
-        for (String replica : replicas) {
-            stage.cluster().lagReplay(replica, LONG_LAG);
-        }
-        stage.waitSeconds(35);
-        stage.note("the lag ends");
-        for (String replica : replicas) {
-            stage.cluster().lagReplay(replica, stage.replayLag());
+        Deque<String> lagging = new ArrayDeque<>();
+        try (Closeable _ = () -> endLag(stage, lagging)) {
+            stage.cluster().lagReplay(replicas.getFirst(), LONG_LAG);
+            lagging.add(replicas.getFirst());
+            stage.note("COPY of " + rows + " shipments begins, and " + replicas.getFirst() + " lags 30 s");
+            stage.writers().bulkLoad(stage.traffic(), rows);
+            stage.note("the COPY is acknowledged");
+            stage.waitSeconds(20);
+            for (String replica : replicas.subList(1, replicas.size())) {
+                stage.cluster().lagReplay(replica, LONG_LAG);
+                lagging.add(replica);
+            }
+            stage.note("every replica of shipments lags 30 s");
+            stage.waitSeconds(35);
+            stage.note("the lag ends");
         }
         stage.waitSeconds(CALM_AFTER);
+    }
+
+    /** One replica that has died meanwhile doesn't leave the others lagging. */
+    private static void endLag(Stage stage, Deque<String> lagging) throws IOException {
+        if (!lagging.isEmpty()) {
+            String replica = lagging.remove();
+            try (Closeable _ = () -> endLag(stage, lagging)) {
+                stage.cluster().lagReplay(replica, stage.replayLag());
+            }
+        }
     }
 
     static void zombie(Stage stage) throws IOException {
@@ -74,11 +89,12 @@ final class Scripts {
                 new ArrayList<>(stage.nodes(node -> Source.CARRIERS.sqlName().equals(node.source())));
         cutOff.add(stage.cluster().gateways().sequencedKeySet().getLast());
         stage.waitSeconds(CALM_BEFORE);
-        stage.note("carriers is cut off, with " + cutOff.getLast());
-        stage.cluster().isolate(cutOff);
-        stage.waitSeconds(20);
-        stage.note("the partition heals");
-        stage.cluster().heal();
+        try (Closeable _ = stage.cluster()::heal) {
+            stage.cluster().isolate(cutOff);
+            stage.note("carriers is cut off, with " + cutOff.getLast());
+            stage.waitSeconds(20);
+            stage.note("the partition heals");
+        }
         stage.waitSeconds(CALM_AFTER);
     }
 

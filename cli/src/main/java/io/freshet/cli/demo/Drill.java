@@ -17,6 +17,7 @@ final class Drill {
     private final String description;
     private final AtomicBoolean running = new AtomicBoolean();
     private final List<String> notes = new CopyOnWriteArrayList<>();
+    private volatile boolean failed;
 
     private Drill(Scenario scenario, String title, String description) {
         this.scenario = scenario;
@@ -48,12 +49,13 @@ final class Drill {
     }
 
     Exhibit.Drill describe() {
-        return new Exhibit.Drill(name(), title, description, running.get(), List.copyOf(notes));
+        return new Exhibit.Drill(name(), title, description, running.get(), failed, List.copyOf(notes));
     }
 
     /** Plays it in the background, unless it is being played. */
     void start(Demo demo, PrintWriter out) {
         if (running.compareAndSet(false, true)) {
+            failed = false;
             notes.clear();
             notes.add("a few calm seconds first");
             Thread.ofPlatform().daemon().name(name()).start(() -> play(demo, out));
@@ -65,6 +67,7 @@ final class Drill {
             demo.play(scenario, note -> tell(note, out));
             tell("over, with " + demo.phantoms() + " phantom rows", out);
         } catch (SQLException | IOException | RuntimeException e) {
+            failed = true;
             tell("stopped early: " + e.getMessage(), out);
         } finally {
             running.set(false);

@@ -1,5 +1,6 @@
 package io.freshet.e2e.watch;
 
+import io.freshet.cli.cluster.LocalCluster;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,6 +96,37 @@ class DemoTest {
         assertThat(logs())
                 .contains("Views over 2 s behind", "No word from carriers-", "All views are fresh again")
                 .doesNotContain(PASSWORD, PostgresCluster.PASSWORD, "Carrier 1");
+    }
+
+    @Test
+    void aDrillThatFailsSaysSoAndUndoesItsFault() throws IOException {
+        LocalCluster cluster = LocalCluster.open(scratch.resolve("cluster"));
+        cluster.processes().kill(List.of("shipments-r2"));
+        try (Chromium browser = new Chromium()) {
+            Page page = browser.open(site.consoleUrl());
+
+            page.click("button:has-text('Bulk-load shipments')");
+
+            assertThat(page.locator("#drills .bad")).containsText("stopped early: shipments-r2");
+            assertThat(page.locator("#verdict")).hasText("All views are fresh");
+            assertThat(demo.output()).doesNotContain("every replica of shipments lags");
+        } finally {
+            Program.freshet("start", "shipments-r2", "--dir", cluster.folder().root())
+                    .succeeded();
+            cluster.awaitServing();
+        }
+    }
+
+    @Test
+    void itGoesOnWhenOneOfItsViewsIsDropped() {
+        psql("DROP MATERIALIZED VIEW depots_in_use CASCADE");
+        long seconds = secondsShown();
+
+        TestCluster.await("the demo shows five more seconds", () -> secondsShown() >= seconds + 5);
+    }
+
+    private static long secondsShown() {
+        return demo.output().lines().filter(line -> line.contains("commits/s")).count();
     }
 
     @Test

@@ -80,7 +80,7 @@ function panel({ title, view, label_column, value_column }) {
   );
 }
 
-const drill = ({ name, title, description, running, notes }) =>
+const drill = ({ name, title, description, running, failed, notes }) =>
   el(
     "div",
     { class: "drill" },
@@ -92,7 +92,7 @@ const drill = ({ name, title, description, running, notes }) =>
       notes.length > 0 &&
         el(
           "p",
-          { class: `dot toned ${running ? "late" : "good"}`, title: notes.join("\n") },
+          { class: `dot toned ${failed ? "bad" : running ? "late" : "good"}`, title: notes.join("\n") },
           notes.slice(running ? -1 : -2).join("; "),
         ),
     ),
