@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.freshet</groupId>
     <artifactId>freshet</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>freshet-controller</artifactId>
   <description>The log of moments, the catalog and placement.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.freshet</groupId>
     <artifactId>freshet</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>freshet-postgres</artifactId>
   <description>PostgreSQL clusters as sources: capture nodes, logical decoding and the probe of a primary.</description>
