@@ -6,7 +6,8 @@
 
 **Fix.** `replace` waits up to 10 s for both others to be ready, and refuses otherwise. That covers an old copy as well as an empty folder, which
 a test for emptiness would not. It goes ahead without that only if it can see that the lost voter's folder has nothing.
-`go-on` is the operator's word that the others are current, and after it `replace` works.
+`go-on` is the operator's word that the others are current, and after it `replace` works. A voter that found its own folder empty or damaged refuses `go-on`,
+unless it has `--accept-loss`.
 
 **Test.** `RepairTest.replaceKeepsTheOnlyCopyOfACommit`, with an old copy.
 

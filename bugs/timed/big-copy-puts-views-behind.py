@@ -5,8 +5,8 @@ Steps: the scenario bulk-load. Only the time before both replicas are made to la
 Got, at 6086a119: 6.3 s.
 """
 
+from full_load import play
 from harness import verdict
-from lumen import play
 
 figures = play("bulk-load")
 both_lag = next(event["second"] for event in figures["events"] if event["event"].startswith("every replica"))

@@ -4,8 +4,8 @@ Promise: P39 of docs/promises.md.
 Got, at 6086a119: 2.5 s.
 """
 
+from full_load import play
 from harness import verdict
-from lumen import play
 
 worst = play("exploding-join")["freshness_max_ms"]
 verdict(worst <= 2000, f"views were {worst} ms behind")

@@ -4,8 +4,8 @@ Promise: P40 and P42 of docs/promises.md.
 Got, at 6086a119: views 4.0 to 18.1 s behind, and clients that moved 4.8 to 24.9 s.
 """
 
+from full_load import play
 from harness import verdict
-from lumen import play
 
 figures = play("rolling-restart")
 worst, resumed = figures["freshness_max_ms"], figures.get("resumed_max_ms") or 0

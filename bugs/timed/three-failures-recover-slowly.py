@@ -4,8 +4,8 @@ Promise: P44 of docs/promises.md.
 Got, at 6086a119: 6.8 to 10.4 s.
 """
 
+from full_load import play
 from harness import verdict
-from lumen import play
 
 seconds = play("three-failures")["recovery_s"]
 verdict(seconds <= 5, f"the last view was fresh {seconds} s after its fault had ended")

@@ -4,8 +4,8 @@ Promise: P41 of docs/promises.md.
 Got, at 6086a119: 1.04 and 1.05 s.
 """
 
+from full_load import play
 from harness import verdict
-from lumen import play
 
 worst = play("node-loss")["commit_max_ms"]
 verdict(worst <= 1000, f"a commit waited {worst} ms")

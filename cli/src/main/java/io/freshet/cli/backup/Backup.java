@@ -114,7 +114,7 @@ public final class Backup {
         Runtime.getRuntime().addShutdownHook(wake);
         try {
             cluster.processes().pause(voter);
-            FileTrees.copy(cluster.folder().nodeFolder(voter), backup.shardFolder(shard));
+            FileTrees.copy(cluster.folder().nodeFolder(voter).toRealPath(), backup.shardFolder(shard));
         } finally {
             Runtime.getRuntime().removeShutdownHook(wake);
             cluster.processes().resume(voter);

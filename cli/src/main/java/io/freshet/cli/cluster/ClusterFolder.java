@@ -135,10 +135,14 @@ public record ClusterFolder(Path root) {
         }
     }
 
-    /** Renames a node's folder, if it has one, so that a later node of that name starts empty. */
+    /** Moves a node's data aside, if it has a folder, so that a later node of that name starts empty. */
     public Optional<Path> setAside(String node) throws IOException {
         Path aside = root.resolve(node + ".left-" + Instant.now().toEpochMilli());
-        return Files.exists(nodeFolder(node)) ? Optional.of(Durably.move(nodeFolder(node), aside)) : Optional.empty();
+        if (!Files.exists(nodeFolder(node))) {
+            return Optional.empty();
+        }
+        FixedFolders.vacate(nodeFolder(node), aside);
+        return Optional.of(aside);
     }
 
     public void saveUrl(ClusterConfig config) throws IOException {

@@ -55,15 +55,21 @@ public final class FolderSwitch {
             try (Stream<Path> folders = Files.list(decided)) {
                 for (Path folder : folders.toList()) {
                     String node = decided.relativize(folder).toString();
-                    if (Files.exists(cluster.nodeFolder(node))) {
-                        Durably.move(
-                                cluster.nodeFolder(node),
-                                Files.createTempDirectory(old, node).resolve(node));
-                    }
-                    Durably.move(folder, cluster.nodeFolder(node));
+                    install(folder, cluster.nodeFolder(node), Files.createTempDirectory(old, node).resolve(node));
                 }
             }
         }
         FileTrees.delete(work);
+    }
+
+    /** The draft leaves its place last, so this can be repeated from any point. */
+    private static void install(Path draft, Path folder, Path discarded) throws IOException {
+        if (!Files.exists(folder) || FixedFolders.rename(folder, discarded)) {
+            Durably.move(draft, folder);
+        } else {
+            FixedFolders.clear(folder);
+            FixedFolders.copyContents(draft, folder);
+            Durably.move(draft, discarded);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.runtime.real.FileTrees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +72,23 @@ class ClusterFolderTest {
         LocalCluster.open(folder.root()).settleFolders();
 
         assertVotersHave("new");
+    }
+
+    @Test
+    void aFolderOnADiskOfItsOwnStaysThere() throws IOException {
+        Path link = folder.nodeFolder("store-1-2");
+        Path disk = Files.move(link, scratch.resolve("disk"));
+        Files.createSymbolicLink(link, disk);
+        Files.writeString(disk.resolve("later-log"), "old");
+
+        prepare().decide();
+        LocalCluster.open(folder.root()).settleFolders();
+
+        assertVotersHave("new");
+        assertThat(FileTrees.files(link)).containsExactly(link.resolve("log"));
+        assertThat(folder.setAside("store-1-2").orElseThrow().resolve("log")).hasContent("new");
+        assertThat(link).isSymbolicLink();
+        assertThat(disk).isEmptyDirectory();
     }
 
     @Test

@@ -108,7 +108,7 @@ class DemoTest {
             page.click("button:has-text('Bulk-load shipments')");
 
             assertThat(page.locator("#drills .bad")).containsText("stopped early: shipments-r2");
-            assertThat(page.locator("#verdict")).hasText("All views are fresh");
+            assertThat(page.locator("#verdict")).hasText("All views are fresh, with 1 node silent");
             assertThat(demo.output()).doesNotContain("every replica of shipments lags");
         } finally {
             Program.freshet("start", "shipments-r2", "--dir", cluster.folder().root())

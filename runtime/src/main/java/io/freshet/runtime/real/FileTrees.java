@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import java.nio.file.FileVisitOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,15 +36,15 @@ public final class FileTrees {
     /** The files in a folder at any depth, in order of their names. A file stands for itself, and a missing one for none. */
     public static List<Path> files(Path root) throws IOException {
         return Files.exists(root)
-                ? walk(root).stream()
+                ? walk(root, FileVisitOption.FOLLOW_LINKS).stream()
                         .filter(path -> !Files.isDirectory(path))
                         .sorted()
                         .toList()
                 : List.of();
     }
 
-    private static List<Path> walk(Path root) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
+    private static List<Path> walk(Path root, FileVisitOption... options) throws IOException {
+        try (Stream<Path> paths = Files.walk(root, options)) {
             return paths.toList();
         }
     }
