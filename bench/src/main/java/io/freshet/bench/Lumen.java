@@ -31,6 +31,12 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
 
     public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out)
             throws SQLException {
+        return prepare(gateways, load, history, false, out);
+    }
+
+    static Lumen prepare(
+            Gateways gateways, Load load, @Nullable History history, boolean viewsMayChange, PrintWriter out)
+            throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor, load.copy());
         Dataset data = load.generate();
@@ -52,7 +58,8 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
                 new Meters(loaded, load.rate(), gateways.primaries() != null),
                 new Findings(),
                 history,
-                load.copy());
+                load.copy(),
+                viewsMayChange);
         Commits traffic = Commits.on(data);
         int subscribers = load.dispatchers(views.size());
         return new Lumen(

@@ -12,20 +12,17 @@ import org.jspecify.annotations.Nullable;
  * Where the clients of one run report to.
  *
  * @param history null if the run's answers won't be recomputed, as in the demo, which has no end
+ * @param viewsMayChange whether somebody may drop or replace any view, as the demo's user may
  */
 public record Run(
         Supervisor supervisor,
         Meters meters,
         Findings findings,
         @Nullable History history,
-        Copy copy) {
+        Copy copy,
+        boolean viewsMayChange) {
     Acks acks(Source source) {
         return meters.acks(copy.source(source));
-    }
-
-    /** Whether this is the demo, whose user may drop or replace any view. */
-    boolean viewsMayChange() {
-        return history == null;
     }
 
     /** Whether a client should keep what it is shown at this time for the oracle. */

@@ -62,7 +62,7 @@ class LumenOnPostgresTest {
             Gateways gateways = new Gateways(List.of(endpoint(postgres.getCatalog())), Map.of());
             LumenData data = LumenData.generate(11, 0.002);
             History history = new History(scratch);
-            Run run = new Run(new Supervisor(), new Meters(LOADED, RATE), new Findings(), history, Copy.ALONE);
+            Run run = new Run(new Supervisor(), new Meters(LOADED, RATE), new Findings(), history, Copy.ALONE, false);
             new Setup(gateways, run.supervisor(), Copy.ALONE)
                     .load(data, history, new Progress(new PrintWriter(Writer.nullWriter()), "%d", data.rowCount()));
             sql.execute("ANALYZE; SET jit = off");

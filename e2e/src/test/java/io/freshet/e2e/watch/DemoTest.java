@@ -119,7 +119,17 @@ class DemoTest {
 
     @Test
     void itGoesOnWhenOneOfItsViewsIsDropped() {
-        psql("DROP MATERIALIZED VIEW depots_in_use CASCADE");
+        try (Chromium browser = new Chromium()) {
+            Page page = browser.open(site.consoleUrl());
+            page.selectOption("#board", "Region r02");
+            Locator panel = page.locator(".panel:has-text('Orders')");
+            assertThat(panel.locator(".bar").first()).isVisible();
+
+            psql("DROP MATERIALIZED VIEW order_funnel_r02 CASCADE");
+
+            assertThat(panel).containsText("does not exist");
+            assertThat(panel.locator(".bar")).hasCount(0);
+        }
         long seconds = secondsShown();
 
         TestCluster.await("the demo shows five more seconds", () -> secondsShown() >= seconds + 5);

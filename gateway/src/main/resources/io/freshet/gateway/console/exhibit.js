@@ -1,6 +1,6 @@
 // What a demo adds: a board of live panels, and buttons that set off faults.
 
-import { getJson, poll, request, viewPath } from "./api.js";
+import { getJson, poll, Refusal, request, viewPath } from "./api.js";
 import { byId, el, show } from "./dom.js";
 import { count, lagPill, viewLink } from "./format.js";
 
@@ -9,7 +9,7 @@ const MAX_BARS = 5;
 let exhibit;
 let views = [];
 
-/** The rows last read of each view on the board. They are polled, since a stream would hold a connection each. */
+/** The rows last read of each view on the board, or its refusal. They are polled, since a stream would hold a connection each. */
 let rowsOf = new Map();
 
 const panels = () => exhibit?.boards[Math.max(byId("board").selectedIndex, 0)]?.panels ?? [];
@@ -28,7 +28,7 @@ poll(400, async () => {
     view,
     await getJson(viewPath(view)).then(
       ({ rows }) => rows,
-      () => rowsOf.get(view),
+      (failure) => (failure instanceof Refusal ? failure : rowsOf.get(view)),
     ),
   ];
   rowsOf = new Map(await Promise.all(panels().map(read)));
@@ -58,16 +58,19 @@ function showPanels() {
 
 function panel({ title, view, label_column, value_column }) {
   const { lag_ms, waiting_for, sources = [] } = views.find(({ name }) => name === view) ?? {};
-  const sums = [...Map.groupBy(rowsOf.get(view) ?? [], (row) => String(row[label_column]))]
+  const read = rowsOf.get(view) ?? [];
+  const refusal = read instanceof Refusal ? read.message : undefined;
+  const sums = [...Map.groupBy(refusal ? [] : read, (row) => String(row[label_column]))]
     .map(([label, rows]) => ({ label, sum: rows.reduce((sum, row) => sum + row[value_column], 0) }))
     .sort((a, b) => b.sum - a.sum || a.label.localeCompare(b.label))
     .slice(0, MAX_BARS);
-  const note = waiting_for ? `Waits for ${waiting_for.split(":")[0]}` : `from ${sources.join(" and ")}`;
+  const trouble = refusal ?? waiting_for;
+  const note = refusal ?? (waiting_for ? `Waits for ${waiting_for.split(":")[0]}` : `from ${sources.join(" and ")}`);
   return el(
     "article",
-    { class: waiting_for ? "panel bad" : "panel" },
+    { class: trouble ? "panel bad" : "panel" },
     el("header", {}, el("h3", { class: "clipped" }, viewLink(view, title)), lagPill(lag_ms)),
-    el("p", { class: `note ${waiting_for ? "toned" : "quiet"}`, title: waiting_for }, note),
+    el("p", { class: `note ${trouble ? "toned" : "quiet"}`, title: trouble }, note),
     el(
       "div",
       { class: "bars" },
