@@ -1,17 +1,17 @@
 package io.freshet.bench.scenario;
 
-import java.io.Closeable;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.wire.Endpoint;
+import java.io.Closeable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;

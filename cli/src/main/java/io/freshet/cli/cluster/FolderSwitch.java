@@ -55,7 +55,10 @@ public final class FolderSwitch {
             try (Stream<Path> folders = Files.list(decided)) {
                 for (Path folder : folders.toList()) {
                     String node = decided.relativize(folder).toString();
-                    install(folder, cluster.nodeFolder(node), Files.createTempDirectory(old, node).resolve(node));
+                    install(
+                            folder,
+                            cluster.nodeFolder(node),
+                            Files.createTempDirectory(old, node).resolve(node));
                 }
             }
         }

@@ -1,6 +1,5 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.runtime.real.FileTrees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.freshet.cli.command.RootCommand;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,6 +1,5 @@
 package io.freshet.e2e.watch;
 
-import io.freshet.cli.cluster.LocalCluster;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import io.freshet.bench.Demo;
 import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Machine;
 import io.freshet.cli.cluster.Poll;
 import io.freshet.e2e.Program;

@@ -25,7 +25,8 @@ public record Exhibit(String title, List<Figure> figures, List<Board> boards, Li
      * @param failed whether its last run stopped early
      * @param notes what has happened in its present or last run
      */
-    public record Drill(String name, String title, String description, boolean running, boolean failed, List<String> notes) {}
+    public record Drill(
+            String name, String title, String description, boolean running, boolean failed, List<String> notes) {}
 
     /** An administrator has pressed a drill's button. */
     public record Start(String drill) {}

@@ -1,7 +1,7 @@
 package io.freshet.runtime.real;
 
-import java.nio.file.FileVisitOption;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
