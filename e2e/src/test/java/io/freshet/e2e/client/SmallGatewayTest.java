@@ -10,7 +10,10 @@ import io.freshet.runtime.config.Role;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -105,6 +108,40 @@ class SmallGatewayTest {
                     "INSERT INTO a.wide VALUES (1, '')",
                     "INSERT INTO a.wide SELECT 1, repeat(body, 40) FROM a.parts ON CONFLICT DO NOTHING");
             assertThat(client.value("SELECT count(*) FROM a.wide")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aTransactionCountsItsLiterals() throws SQLException {
+        try (Client client = connect(1)) {
+            client.run("CREATE TABLE a.dumped (id int PRIMARY KEY, body text)", "BEGIN");
+            for (int i = 0; i < 120; i++) {
+                client.run("INSERT INTO a.dumped VALUES (1, '" + "x".repeat(3_000_000) + "') ON CONFLICT DO NOTHING");
+            }
+            client.run("COMMIT");
+            assertThat(client.value("SELECT length(body) FROM a.dumped")).isEqualTo("3000000");
+        }
+    }
+
+    @Test
+    void aPipelineCountsItsLiterals() throws SQLException {
+        try (Client client = connect(1);
+                Statement batch = client.jdbc().createStatement()) {
+            client.run("CREATE TABLE a.piped (id int PRIMARY KEY, body text)");
+            String insert = "INSERT INTO a.piped VALUES (1, '" + "x".repeat(3_000_000) + "') ON CONFLICT DO NOTHING";
+            for (int i = 0; i < 100; i++) {
+                batch.addBatch(insert);
+            }
+            assertThat(batch.executeBatch()).hasSize(100);
+        }
+    }
+
+    @Test
+    void parametersAreDecodedWithinTheAllowance() throws SQLException {
+        try (Client client = connect(1);
+                PreparedStatement select = client.jdbc().prepareStatement("SELECT jsonb_array_length(?)")) {
+            select.setObject(1, "[" + "{\"x\":[1],\"y\":{}},".repeat(1_200_000) + "0]", Types.OTHER);
+            assertThat(catchThrowableOfType(SQLException.class, select::execute).getSQLState()).isIn("53200", "54000");
         }
     }
 

@@ -24,6 +24,7 @@ final class Rerun {
     private long flushes;
     private int outputSize;
     private long heldCursorUses;
+    private long catalogVersion;
     private int reruns;
     private boolean rewound;
 
@@ -41,7 +42,8 @@ final class Rerun {
         flushes = session.output.flushes();
         outputSize = session.output.size();
         heldCursorUses = session.portals.heldUses();
-        session.prepared.mark();
+        catalogVersion = session.cluster.catalog().version();
+ session.prepared.mark();
         reruns = rewound ? reruns : 0;
         rewound = false;
         return true;
@@ -79,8 +81,7 @@ final class Rerun {
 
     /** If this is a conflict that the client needn't see, takes the session back to the mark, and says so. */
     boolean rewind(Throwable failure) {
-        if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
-                || !writes
+        if (!mayPass(failure) || !writes
                 || !isPossible()
                 || reruns == MAX_RERUNS) {
             return false;
@@ -93,6 +94,14 @@ final class Rerun {
         rewound = true;
         forget();
         return true;
+    }
+
+    /** A source also refuses a plan that DDL has overtaken, though the statement may suit the new catalog. */
+    private boolean mayPass(Throwable failure) {
+        boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE) || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
+        return missing
+                ? catalogVersion != session.cluster.catalog().version()
+                : Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE);
     }
 
     private boolean isPossible() {

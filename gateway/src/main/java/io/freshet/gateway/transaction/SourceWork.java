@@ -55,6 +55,7 @@ public final class SourceWork {
 
     private @Nullable SqlError statementFailure;
     private boolean hidesRows;
+    private Duration patience = Duration.ZERO;
 
     /**
      * The answer to one statement's operations, which belongs at {@code offset} in the output.
@@ -89,6 +90,12 @@ public final class SourceWork {
         hidesRows = true;
     }
 
+    /** Has others' commits wait rather than conflict with this transaction, while it is silent for less than this. Zero ends it. */
+    void insist(Duration patience) {
+        this.patience = patience;
+        open.values().forEach(transaction -> transaction.insist(patience));
+    }
+
     boolean isUntouched() {
         return target == null && open.isEmpty();
     }
@@ -102,9 +109,7 @@ public final class SourceWork {
         queued.addAll(operations);
         replies.add(new Reply(output.size(), operations.size(), reply, new ArrayList<>(0)));
         for (Operation operation : operations) {
-            queuedBytes += operation instanceof Operation.Change change ? change.parameters().length : 0;
-            queuedBytes +=
-                    operation instanceof Operation.Load load ? load.rows().byteSize() : 0;
+            queuedBytes += operation.byteSize();
         }
     }
 
@@ -276,7 +281,11 @@ public final class SourceWork {
     }
 
     private io.freshet.source.Transaction transaction(String source) {
-        return open.computeIfAbsent(source, name -> cluster.writer(name).begin());
+        return open.computeIfAbsent(source, name -> {
+            io.freshet.source.Transaction begun = cluster.writer(name).begin();
+            begun.insist(patience);
+            return begun;
+        });
     }
 
     private static CompletableFuture<TransactionResult> call(

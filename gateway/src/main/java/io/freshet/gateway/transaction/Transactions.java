@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Transactions {
+    private static final int POLITE_TRIES = 2;
+    private static final int MOST_DOUBLINGS = 6;
+
     private final Cluster cluster;
     private final User user;
     private final Settings settings;
@@ -56,6 +59,7 @@ public final class Transactions {
     public Transaction current() {
         if (current == null) {
             current = new Transaction(cluster, user, settings, output);
+ insistIfDue();
         }
         return current;
     }
@@ -171,7 +175,19 @@ public final class Transactions {
 
     /** Says how often the next transaction has conflicted already, or with zero that the open one is no such rerun any more. */
     public void expectRerun(int conflicts) {
-        reruns = conflicts;
+        if (conflicts != reruns) {
+            reruns = conflicts;
+            insistIfDue();
+        }
+    }
+
+    /** From its third try a transaction goes first. The patience doubles, since its query may take long between two calls. */
+    private void insistIfDue() {
+        if (current != null) {
+            current.sources().insist(reruns < POLITE_TRIES
+                    ? Duration.ZERO
+                    : Duration.ofSeconds(1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
+        }
     }
 
     public void rollback() {
