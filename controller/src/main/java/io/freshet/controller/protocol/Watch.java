@@ -17,6 +17,9 @@ public final class Watch {
     /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
     public static final String OVERRUN = "its workers, which can't keep up with the writes";
 
+    /** How the reason starts while now() is not the time of the clocks. Such views keep moving, so it is shown whatever their lag. */
+    public static final String CLOCKS = "the controller's clocks";
+
     private Watch() {}
 
     public sealed interface Request {}

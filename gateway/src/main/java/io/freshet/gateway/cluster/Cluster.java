@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
@@ -231,6 +232,9 @@ public final class Cluster {
                     .map(table -> "table " + table.qualifiedName() + ", which is being copied")
                     .orElse(known);
             return known != null ? known : "its contents, which the view store does not have yet";
+        }
+        if (known != null && known.startsWith(Watch.CLOCKS)) {
+            return known;
         }
         long lag = controller.lagMillis(published);
         if (lag > STALLED_MILLIS) {
