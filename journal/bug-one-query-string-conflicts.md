@@ -11,4 +11,4 @@ again, and each try was as likely to lose.
 goes back there. That alone left a fifth of the strings failing after 20 tries. So from its third try a transaction insists: commits that would spoil it wait.
 
 **Test:** `RerunsTest`. **Cost:** those commits wait until it ends, or has been silent for 1 s, doubling with each try up to 64 s. There is no way back
-after a Flush, a COPY, the use of a held cursor, 16 MB of answers or 32 MB of messages.
+after a Flush, a COPY, the use of a held cursor, answers of a hundredth of the heap (16 MB at most), or messages of twice that.

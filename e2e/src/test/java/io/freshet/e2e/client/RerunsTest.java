@@ -1,12 +1,13 @@
 package io.freshet.e2e.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Writes that arrive together with their commit never conflict, land once, and are answered once. */
 class RerunsTest {
@@ -35,7 +36,8 @@ class RerunsTest {
             strings = {
                 "BEGIN; " + BUMP + " RETURNING n; COMMIT",
                 "PREPARE p AS " + BUMP + " RETURNING n; EXECUTE p; DEALLOCATE p; SELECT pg_sleep(0.02)",
-                "UPDATE orders.contested SET n = 1 WHERE id = 2; COMMIT; " + BUMP + " RETURNING n; SELECT pg_sleep(0.02)",
+                "UPDATE orders.contested SET n = 1 WHERE id = 2; COMMIT; " + BUMP
+                        + " RETURNING n; SELECT pg_sleep(0.02)",
                 "UPDATE orders.contested c SET n = c.n + v.more FROM (VALUES (1, 1)) v (id, more) WHERE c.id = v.id",
                 "UPDATE orders.contested SET n = (SELECT max(n) + 1 FROM orders.contested) WHERE id = 1"
             })
@@ -77,7 +79,9 @@ class RerunsTest {
         try (Wire wire = WireScripts.toGateway()) {
             // The write is planned now, and waits in the gateway for its Sync.
             wire.run("INSERT INTO orders.remade VALUES (1)").await("");
-            client.run("SELECT pg_sleep(0.3)", "DROP TABLE orders.remade; CREATE TABLE orders.remade (id int PRIMARY KEY)");
+            client.run(
+                    "SELECT pg_sleep(0.3)",
+                    "DROP TABLE orders.remade; CREATE TABLE orders.remade (id int PRIMARY KEY)");
             assertThat(wire.sync().await("Z").transcript()).endsWith("C INSERT 0 1 ", "Z I");
         }
         assertThat(client.value("TABLE orders.remade")).isEqualTo("1");

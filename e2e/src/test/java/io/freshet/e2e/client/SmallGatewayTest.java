@@ -115,11 +115,11 @@ class SmallGatewayTest {
     void aTransactionCountsItsLiterals() throws SQLException {
         try (Client client = connect(1)) {
             client.run("CREATE TABLE a.dumped (id int PRIMARY KEY, body text)", "BEGIN");
-            for (int i = 0; i < 120; i++) {
-                client.run("INSERT INTO a.dumped VALUES (1, '" + "x".repeat(3_000_000) + "') ON CONFLICT DO NOTHING");
+            for (int i = 0; i < 700; i++) {
+                client.run("INSERT INTO a.dumped VALUES (1, '" + "x".repeat(500_000) + "') ON CONFLICT DO NOTHING");
             }
             client.run("COMMIT");
-            assertThat(client.value("SELECT length(body) FROM a.dumped")).isEqualTo("3000000");
+            assertThat(client.value("SELECT length(body) FROM a.dumped")).isEqualTo("500000");
         }
     }
 
@@ -128,11 +128,11 @@ class SmallGatewayTest {
         try (Client client = connect(1);
                 Statement batch = client.jdbc().createStatement()) {
             client.run("CREATE TABLE a.piped (id int PRIMARY KEY, body text)");
-            String insert = "INSERT INTO a.piped VALUES (1, '" + "x".repeat(3_000_000) + "') ON CONFLICT DO NOTHING";
-            for (int i = 0; i < 100; i++) {
+            String insert = "INSERT INTO a.piped VALUES (1, '" + "x".repeat(500_000) + "') ON CONFLICT DO NOTHING";
+            for (int i = 0; i < 600; i++) {
                 batch.addBatch(insert);
             }
-            assertThat(batch.executeBatch()).hasSize(100);
+            assertThat(batch.executeBatch()).hasSize(600);
         }
     }
 
@@ -141,7 +141,8 @@ class SmallGatewayTest {
         try (Client client = connect(1);
                 PreparedStatement select = client.jdbc().prepareStatement("SELECT jsonb_array_length(?)")) {
             select.setObject(1, "[" + "{\"x\":[1],\"y\":{}},".repeat(1_200_000) + "0]", Types.OTHER);
-            assertThat(catchThrowableOfType(SQLException.class, select::execute).getSQLState()).isIn("53200", "54000");
+            assertThat(catchThrowableOfType(SQLException.class, select::execute).getSQLState())
+                    .isIn("53200", "54000");
         }
     }
 

@@ -1,8 +1,8 @@
 package io.freshet.gateway.cluster;
 
-import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.controller.protocol.Watch;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;

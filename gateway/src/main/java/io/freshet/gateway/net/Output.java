@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Output {
     private static final int FLUSH_BYTES = 64 << 10;
     private static final int BIG_ROW_BYTES = 128 << 10;
-    private static final int MOST_HELD_BYTES = 16 << 20;
+    private static final long MOST_HELD_BYTES = Math.min(16 << 20, Claim.SHARED_BYTES / 32);
     private static final int FIRST_CAPACITY = 256;
 
     /** How long a closing connection waits for a client that has stopped reading. */

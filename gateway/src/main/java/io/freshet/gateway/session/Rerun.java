@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class Rerun {
     private static final int MAX_RERUNS = 20;
-    private static final long MAX_REQUEST_BYTES = 32 << 20;
+    private static final long MAX_REQUEST_BYTES = Math.min(32 << 20, Claim.SHARED_BYTES / 16);
 
     private final Session session;
     private final List<Frontend.Request> requests = new ArrayList<>();
@@ -43,7 +43,7 @@ final class Rerun {
         outputSize = session.output.size();
         heldCursorUses = session.portals.heldUses();
         catalogVersion = session.cluster.catalog().version();
- session.prepared.mark();
+        session.prepared.mark();
         reruns = rewound ? reruns : 0;
         rewound = false;
         return true;
@@ -81,9 +81,7 @@ final class Rerun {
 
     /** If this is a conflict that the client needn't see, takes the session back to the mark, and says so. */
     boolean rewind(Throwable failure) {
-        if (!mayPass(failure) || !writes
-                || !isPossible()
-                || reruns == MAX_RERUNS) {
+        if (!mayPass(failure) || !writes || !isPossible() || reruns == MAX_RERUNS) {
             return false;
         }
         session.transactions.rollback();
@@ -98,7 +96,8 @@ final class Rerun {
 
     /** A source also refuses a plan that DDL has overtaken, though the statement may suit the new catalog. */
     private boolean mayPass(Throwable failure) {
-        boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE) || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
+        boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE)
+                || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
         return missing
                 ? catalogVersion != session.cluster.catalog().version()
                 : Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE);

@@ -59,7 +59,7 @@ public final class Transactions {
     public Transaction current() {
         if (current == null) {
             current = new Transaction(cluster, user, settings, output);
- insistIfDue();
+            insistIfDue();
         }
         return current;
     }
@@ -184,9 +184,11 @@ public final class Transactions {
     /** From its third try a transaction goes first. The patience doubles, since its query may take long between two calls. */
     private void insistIfDue() {
         if (current != null) {
-            current.sources().insist(reruns < POLITE_TRIES
-                    ? Duration.ZERO
-                    : Duration.ofSeconds(1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
+            current.sources()
+                    .insist(
+                            reruns < POLITE_TRIES
+                                    ? Duration.ZERO
+                                    : Duration.ofSeconds(1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
         }
     }
 
