@@ -10,3 +10,5 @@ for the rest, keep the neighbours going.
 **Test.** `OversizeSimulationTest.aViewThatOutgrowsNearlyFullDisksStopsAloneAndGoesOnWhenThereIsRoom`.
 
 **Left.** A shard whose disks an earlier release has already filled replays the same log. It needs more disk, or its three folders emptied, after which its views are filled again.
+
+**Cost.** A big view that grows is stopped while disks are within their reserve, though it might still have fitted.

@@ -8,3 +8,5 @@
 says why. A sum of shares that overflows goes to the store unsummed.
 
 **Tests.** `OversizeSimulationTest.aCountThatOverflowsInTheStoreStopsOnlyItsView`, `OverflowTest`.
+
+**Cost.** None was measured. A step that overflows is applied, undone and sent again without its view.

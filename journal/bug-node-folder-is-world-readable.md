@@ -8,3 +8,5 @@
 If the node doesn't own the folder, it can only warn.
 
 **Test.** `NodeFolderTest.otherUsersCannotEnterANodesFolder`.
+
+**Cost.** Another user who read a node's folder, as a backup tool may, now needs its group.

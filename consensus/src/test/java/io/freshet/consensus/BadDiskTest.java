@@ -190,9 +190,9 @@ class BadDiskTest {
 
         var operator = new CallClient<>(group.sim.tool("operator"), first.name(), GoOnWithout.PROTOCOL);
         Outcome<NodeStatus> mistaken =
-                group.sim.await(done -> operator.call(new GoOnWithout("worker-1"), ofSeconds(1), done));
+                group.sim.await(done -> operator.call(new GoOnWithout("worker-1", false), ofSeconds(1), done));
         assertThat(mistaken).isInstanceOf(Outcome.NotExecuted.class);
-        operator.call(new GoOnWithout(second.name()), ofSeconds(1), _ -> {});
+        operator.call(new GoOnWithout(second.name(), false), ofSeconds(1), _ -> {});
         assertThat(group.add()).isInstanceOf(Outcome.Done.class);
     }
 

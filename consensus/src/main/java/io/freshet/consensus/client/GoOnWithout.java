@@ -11,11 +11,6 @@ import io.freshet.runtime.net.Protocol;
  * @param acceptLoss whether even a voter that knows its folder to have been empty or damaged is to go on
  */
 public record GoOnWithout(String lost, boolean acceptLoss) {
-    /** An order that such a voter refuses. */
-    public GoOnWithout(String lost) {
-        this(lost, false);
-    }
-
     /** Send the order with a {@link io.freshet.runtime.net.CallClient}. The reply is the voter's status. */
     public static final Protocol<GoOnWithout, NodeStatus> PROTOCOL =
             Protocol.of("consensus-operator", 1, GoOnWithout.class, NodeStatus.class);
