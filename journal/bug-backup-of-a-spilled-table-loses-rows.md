@@ -13,6 +13,7 @@ that only that snapshot saw. The simulator's double has no compactions.
 covers new maps, copies, and maps that an earlier release saved at 0. It then checks that the number has moved.
 
 A replica may have copied its tables from such a snapshot, so on upgrading each copies them again (`BigReadsTest`), and keeps its log.
+That test at first passed without the copying, because its own update wrote the lost row back.
 
 **Test.** `DiskMapModelTest` holds the real map and the double to one model, with snapshots open across compactions, copies and saves.
 Without the fix the real map fails three of its four seeds. The fourth takes a snapshot of the empty map first, which also moves the number.

@@ -10,6 +10,6 @@ way, and `makeWay` asked the same question.
 
 **Fix.** The request's stamp decides: the writer knows whether the transaction ever asked for a write.
 
-**Test.** `LongReadsTest`.
+**Test.** `LongReadsTest`. Its first case at first passed without the fix: the primary had kept the workspace, so the commit ran nothing again.
 
 **Cost.** Commits that touch what such a transaction used wait for its last read, as they already did if it had changed a row.

@@ -204,7 +204,7 @@ class BigReadsTest {
         node.kill();
         Inheritance.mark(node.disk());
         node.restart();
-        source.commit("UPDATE s.accounts SET balance = 1 WHERE id <= 5000");
+        source.commit("UPDATE s.accounts SET balance = 1 WHERE id > 45000");
 
         assertThat(read(sink -> open(0).snapshot(3, sink)).rows).hasSize(50_000);
         assertThat(read(sink -> open(0).changes(0, 2, sink)).rows).hasSize(50_000);

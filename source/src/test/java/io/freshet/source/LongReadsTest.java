@@ -39,6 +39,9 @@ class LongReadsTest {
         Transaction consumer = source.writer.begin();
         assertThat(count(source.execute(consumer, "DELETE FROM s.queue"))).isZero();
         source.execute(consumer, LONG_READ);
+        // This spoils the workspace that was kept, and leaves the answers as they were.
+        source.commit("INSERT INTO s.orders VALUES (0, -1)");
+        source.commit("DELETE FROM s.orders WHERE id = 0");
 
         assertThat(commitBeside(consumer, delay, "INSERT INTO s.queue VALUES (1, 1)"))
                 .isIn(List.of("ok", "ok"), List.of("40001", "ok"));
