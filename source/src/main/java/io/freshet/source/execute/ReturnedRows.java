@@ -9,18 +9,14 @@ public final class ReturnedRows {
     /** A request that returns less is never refused for what others hold. */
     private static final long LIGHT_BYTES = 32 << 10;
 
+    private static final long MAX_SHARED_BYTES = Heap.BYTES / 4;
+
     private final long maxOwnBytes;
-    private final long maxSharedBytes;
     private long waitingBytes;
 
     /** Shares of the heap, or less for one request if transactions may take no more. */
     public ReturnedRows(long maxTransactionBytes) {
-        this(Math.min(maxTransactionBytes, Heap.BYTES / 5), Heap.BYTES / 4);
-    }
-
-    ReturnedRows(long maxOwnBytes, long maxSharedBytes) {
-        this.maxOwnBytes = maxOwnBytes;
-        this.maxSharedBytes = maxSharedBytes;
+        this.maxOwnBytes = Math.min(maxTransactionBytes, Heap.BYTES / 5);
     }
 
     /** Counts rows that wait, other than those of the running request. */
@@ -32,6 +28,11 @@ public final class ReturnedRows {
         waitingBytes -= bytes;
     }
 
+    /** Whether a request that starts now could be refused for what others hold. */
+    public boolean isCrowded() {
+        return waitingBytes + maxOwnBytes > MAX_SHARED_BYTES;
+    }
+
     /** Fails unless the running request may have this much. */
     void check(long bytes) {
         if (bytes > maxOwnBytes) {
@@ -40,7 +41,7 @@ public final class ReturnedRows {
                     "the statement returns more than the limit of " + (maxOwnBytes >> 20)
                             + " MB (source.transaction_bytes)");
         }
-        if (bytes > LIGHT_BYTES && waitingBytes + bytes > maxSharedBytes) {
+        if (bytes > LIGHT_BYTES && waitingBytes + bytes > MAX_SHARED_BYTES) {
             throw new SqlException(
                     SqlState.OUT_OF_MEMORY, "the source has no room for these rows while it sends those of others");
         }

@@ -38,6 +38,11 @@ public final class Statement {
         return template instanceof WriterProtocol.ScanTemplate;
     }
 
+    public boolean returnsRows() {
+        return (isRead() && !isDigested())
+                || (template instanceof WriterProtocol.WriteTemplate(Write write) && write instanceof Write.Returning);
+    }
+
     public boolean isDiscard() {
         return template instanceof WriterProtocol.DiscardTemplate;
     }

@@ -52,6 +52,7 @@ final class Scheduler {
     private final KeptWorkspaces kept;
     private final Clearance clearance;
     private final Fences fences;
+    private final RoomForRows roomForRows;
     private final Definitions definitions;
     private final Committer committer;
     private final Lane lane;
@@ -91,6 +92,7 @@ final class Scheduler {
                 advisor,
                 new ReturnedRows(maxTransactionBytes),
                 maxTransactionBytes);
+        this.roomForRows = new RoomForRows(env, context.returned(), this::runParked);
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
@@ -189,6 +191,7 @@ final class Scheduler {
         parked.clear();
         lane.stop();
         fences.stop();
+        roomForRows.stop();
         kept.forget(_ -> true);
     }
 
@@ -218,7 +221,14 @@ final class Scheduler {
     }
 
     private boolean holdBeforeLane(Submission submission) {
-        return holdAtFence(submission) || (kept.holdsUp(submission) && parked.add(submission));
+        if (holdAtFence(submission)) {
+            return true;
+        }
+        boolean waits = kept.holdsUp(submission) || (submission.returnsRows() && roomForRows.mustWait());
+        if (waits) {
+            parked.add(submission);
+        }
+        return waits;
     }
 
     /** Parks or fails a request that must wait for a fence. Returns false if there is none in its way. */
@@ -239,7 +249,10 @@ final class Scheduler {
 
     private void runAtOnce(Submission submission) {
         Job job = new Job(new Workspace(context, false), submission.calls());
-        if (!job.advance(new Turn(Turn.Kind.ONLY))) {
+        boolean ended = job.advance(new Turn(Turn.Kind.ONLY));
+        SqlError error = job.error();
+        // On its way into the lane, a request waits for the room that others hold.
+        if (!ended || (error != null && error.state() == SqlState.OUT_OF_MEMORY)) {
             lane.add(submission);
         } else if (!committer.refuse(submission, job)) {
             if (!submission.commits()) {

@@ -65,6 +65,12 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
                 .anyMatch(call -> call.statement().isRead() && call.step().expected() == null);
     }
 
+    /** Whether its answer may have rows. */
+    boolean returnsRows() {
+        return calls.stream()
+                .anyMatch(call -> call.statement().returnsRows() && call.step().expected() == null);
+    }
+
     Receipt receipt(List<TransactionResult.Effect> effects) {
         boolean small = TransactionResult.rowBytes(effects) <= MAX_RECEIPT_BYTES;
         return new Receipt(
