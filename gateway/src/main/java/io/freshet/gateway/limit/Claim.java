@@ -32,8 +32,17 @@ public final class Claim implements AutoCloseable {
 
     /** Claims this much in all, if there is room. Shrinking never fails. */
     public synchronized boolean tryResize(long wanted) {
+        return tryResize(wanted, SHARED_BYTES);
+    }
+
+    /** The same for what is kept only in case. That leaves a quarter of the memory to claims whose refusal fails a statement. */
+    public synchronized boolean tryKeep(long wanted) {
+        return tryResize(wanted, SHARED_BYTES / 4 * 3);
+    }
+
+    private boolean tryResize(long wanted, long mostIfBig) {
         long more = counted(wanted) - counted(bytes);
-        long most = SHARED_BYTES + (wanted <= SMALL_BYTES ? RESERVE_BYTES : 0);
+        long most = wanted <= SMALL_BYTES ? SHARED_BYTES + RESERVE_BYTES : mostIfBig;
         if (more > 0
                 && (closed || TAKEN.getAndUpdate(taken -> taken + (taken + more > most ? 0 : more)) + more > most)) {
             return false;
@@ -61,9 +70,9 @@ public final class Claim implements AutoCloseable {
         }
     }
 
-    /** Claims at least this much in all, if there is room. */
+    /** Claims at least this much in all, as {@link #tryKeep} does. */
     public synchronized boolean tryGrowTo(long least) {
-        return tryResize(Math.max(bytes, least));
+        return tryKeep(Math.max(bytes, least));
     }
 
     /** Claims at least this much in all, or fails as {@link #add} does. */

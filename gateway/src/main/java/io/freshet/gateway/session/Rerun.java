@@ -55,7 +55,7 @@ final class Rerun {
             requestBytes += Inbox.weight(request);
             requests.add(request);
         }
-        if (!isPossible() || requestBytes > MAX_REQUEST_BYTES || !memory.tryResize(requestBytes)) {
+        if (!isPossible() || requestBytes > MAX_REQUEST_BYTES || !memory.tryKeep(requestBytes)) {
             forget();
         }
     }

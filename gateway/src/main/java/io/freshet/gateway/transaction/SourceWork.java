@@ -321,7 +321,7 @@ public final class SourceWork {
             }
         }
         if (!ended
-                && !histories.tryResize(open.values().stream()
+                && !histories.tryKeep(open.values().stream()
                         .mapToLong(io.freshet.source.Transaction::historyBytes)
                         .sum())) {
             open.values().forEach(io.freshet.source.Transaction::forgetHistory);

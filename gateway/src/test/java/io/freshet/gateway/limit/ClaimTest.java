@@ -9,6 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class ClaimTest {
     @Test
+    void whatIsKeptOnlyInCaseLeavesRoomForWhatIsNeeded() {
+        try (Claim history = new Claim();
+                Claim call = new Claim()) {
+            long kept = 0;
+            while (history.tryKeep(kept + (1 << 20))) {
+                kept += 1 << 20;
+            }
+            assertThat(kept).isGreaterThan(Claim.SHARED_BYTES / 2);
+            assertThat(call.tryResize(Claim.SHARED_BYTES / 5)).isTrue();
+        }
+    }
+
+    @Test
     void smallClaimsOutlastBigOnesButNotTheHeap() {
         List<Claim> claims = new ArrayList<>(List.of(new Claim()));
         try {
