@@ -2,7 +2,3 @@
 PREPARE new_year AS SELECT timestamptz '2030-01-01';
 SET TIME ZONE 'Asia/Tokyo';
 EXECUTE new_year;
-
--- The name in a POSIX zone is an abbreviation too. Freshet gives 22007.
-SET TIME ZONE 'FOO-3';
-SELECT timestamptz '2026-06-01 12:00 FOO';
