@@ -3,7 +3,7 @@
 Promise 5: once a fault has ended, views are fresh again.
 Steps: the machine's clock is a day ahead for 40 s, and is then put right. Read a view of what is overdue, whose one row is due in two hours.
 Expected: the view is empty, as its query over the table is.
-Got: it shows the row. A frontier never goes back, so the view's time waits for the clock.
+Got: it shows the row. A frontier never goes back, so the view's time waits for the clock, and freshet.views says so.
 
 It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
 """
