@@ -6,7 +6,8 @@
 
 **Fix.** The missing values are read from the decoded server, by the row's key. The commit then waits in the outbox until the stream has come to the transaction or savepoint that wrote
 that version of the row. If nothing on the way changed those values or the key, they were right. Otherwise the table is copied as before. The first attempt took only a row whose `xmin` was the entering
-transaction, which left out savepoints, and rows that are written again at once.
+transaction, which left out savepoints, and rows that are written again at once. The second let the entering transaction itself overwrite those values, and `freshet.changes` then showed
+an insert that never was (`entering-row-shows-a-later-value-in-changes`).
 
 **Test.** `PostgresChangesTest.aRowThatEntersAFilterHasItsLongValues`.
 

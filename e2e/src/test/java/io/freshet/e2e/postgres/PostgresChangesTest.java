@@ -154,6 +154,11 @@ class PostgresChangesTest {
             behindAPause(source, "UPDATE t SET live = true WHERE id = 7", "UPDATE t SET body = 'later' WHERE id = 7");
             source.assertSame("entering_v", digests);
             assertThat(source.copies()).hasSize(copies + 1);
+
+            // Nor may the log of changes, if its own transaction has overwritten it.
+            source.write("UPDATE t SET live = true WHERE id = 8; UPDATE t SET body = 'later' WHERE id = 8");
+            source.assertSame("entering_v", digests);
+            assertThat(source.copies()).hasSize(copies + 2);
         }
     }
 

@@ -92,13 +92,9 @@ final class Entrants {
                 return false;
             }
             entrant.written = true;
-            int before = entrant.missing.cardinality();
-            entrant.missing.and(change.fields().unchanged());
-            // What its own transaction overwrites was never seen.
-            return old != null
-                    || key.isEmpty()
-                    || (entrant.missing.cardinality() < before
-                            && entrant.pending.doubt().committed() != change.commitStart());
+            BitSet overwritten = (BitSet) entrant.missing.clone();
+            overwritten.andNot(change.fields().unchanged());
+            return old != null || key.isEmpty() || !overwritten.isEmpty();
         });
     }
 
