@@ -1,8 +1,8 @@
 # A prepared literal is read in a later zone (open)
 
-**How it shows.** After `PREPARE` and `SET TIME ZONE`, a `timestamptz` literal with no offset has another value. The name in a POSIX zone is not taken as an abbreviation.
+**How it shows.** After `PREPARE` and `SET TIME ZONE`, a `timestamptz` literal with no offset has another value.
 
-**Cause.** A statement is planned again from its text for each zone. Only a region's abbreviations are looked up.
+**Cause.** A statement is planned again from its text for each zone.
 
 **Tried.** Nothing yet.
 

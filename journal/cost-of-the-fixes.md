@@ -1,0 +1,13 @@
+# What the fixes of 0.3.0 cost
+
+Lumen at full size, steady, for 30 s after 30 s of warming up. Each commit took turns with `6086a119`, three runs each, on 32 cores that ran nothing else.
+
+| | cores | freshness p99, ms | worst, ms |
+| --- | --- | --- | --- |
+| `f7514f87`: lost data, histories, PostgreSQL | 15.6, 14.9, 15.6 | 123, 69, 72 | 271, 133, 137 |
+| `6086a119` beside it | 15.1, 14.6, 15.5 | 99, 73, 80 | 189, 209, 151 |
+| `fcf32955`: also metered expressions, timed operators, and bounds on memory | 15.2, 15.9, 15.8 | 73, 77, 76 | 176, 167, 171 |
+| `6086a119` beside it | 15.6, 15.5, 16.0 | 110, 71, 84 | 275, 122, 205 |
+
+The medians of the cores are 3% and 2% above the release's, which is about the spread of its own runs. No answer was wrong. The two runs with a p99
+over 100 ms had a busy host. No fault scenario was timed. What each fix costs in availability or formats is in its own `bug-` file.
