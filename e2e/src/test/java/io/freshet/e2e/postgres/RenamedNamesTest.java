@@ -15,25 +15,25 @@ class RenamedNamesTest {
     @Test
     void aQueryOrAViewNeverReadsWhatUsedToHaveTheName() throws SQLException {
         try (Following database = Following.start(
-                        "swapped",
+                        "exchanged",
                         Following.shared(1),
                         "CREATE TABLE prices (id int PRIMARY KEY, net int); INSERT INTO prices VALUES (1, 0)",
                         "CREATE TABLE staging (id int PRIMARY KEY, net int); INSERT INTO staging VALUES (1, 1)");
                 Connection upstream = database.connect(database.primary);
                 Connection freshet = Following.freshet().connect(1)) {
-            Following.rows(freshet, "SET statement_timeout = '2min'", "TABLE swapped.prices");
+            Following.rows(freshet, "SET statement_timeout = '2min'", "TABLE exchanged.prices");
             for (int turn = 1; turn <= 6; turn++) {
                 Following.rows(upstream, SWAP);
                 List<String> shown = turn <= 3
-                        ? Following.rows(freshet, "SELECT net FROM swapped.prices")
+                        ? Following.rows(freshet, "SELECT net FROM exchanged.prices")
                         : Following.rows(
                                 freshet,
-                                "CREATE MATERIALIZED VIEW swapped_" + turn + " AS SELECT net FROM swapped.prices",
-                                "TABLE swapped_" + turn);
+                                "CREATE MATERIALIZED VIEW exchanged_" + turn + " AS SELECT net FROM exchanged.prices",
+                                "TABLE exchanged_" + turn);
                 assertThat(shown).as("turn " + turn).containsExactly("" + turn % 2);
             }
             Following.rows(upstream, "ALTER TABLE prices ADD gross int DEFAULT 7");
-            assertThat(database.read("SELECT gross FROM swapped.prices")).containsExactly("7");
+            assertThat(database.read("SELECT gross FROM exchanged.prices")).containsExactly("7");
         }
     }
 }
