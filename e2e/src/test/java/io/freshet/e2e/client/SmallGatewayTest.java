@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.freshet.e2e.TestCluster;
 import io.freshet.e2e.watch.Site;
 import io.freshet.runtime.config.Role;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.DriverManager;
@@ -95,6 +96,32 @@ class SmallGatewayTest {
                 threads.shutdownNow();
             }
             assertThat(bystander.value("SELECT 1")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void strangersWhoAskForDeepPathsHoldLittle() throws IOException, SQLException {
+        byte[] request =
+                ("GET /" + "a/".repeat(8000) + " HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n").getBytes(UTF_8);
+        List<Socket> strangers = new ArrayList<>();
+        try (Client bystander = connect(1)) {
+            while (strangers.size() < 2000) {
+                strangers.add(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        cluster.config().node("gateway-1").httpPort()));
+            }
+            for (Socket stranger : strangers) {
+                stranger.getOutputStream().write(request);
+            }
+            for (Socket stranger : strangers) {
+                // An answer, or the close of one that there was no room for.
+                stranger.getInputStream().read();
+            }
+            assertThat(bystander.value("SELECT 1")).isEqualTo("1");
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
         }
     }
 

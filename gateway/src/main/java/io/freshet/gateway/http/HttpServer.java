@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 /** Serves HTTP on one loop: checks who is asking, and routes the request. */
 public final class HttpServer {
     private static final int MAX_LINE_BYTES = 16 << 10;
+    private static final int MOST_SEGMENTS = 3;
     private static final String BASIC = "Basic ";
 
     private final Cluster cluster;
@@ -110,10 +111,14 @@ public final class HttpServer {
         return path.size() == 3 && path.subList(0, 2).equals(List.of("console", "drills"));
     }
 
-    /** Split before decoding, so that a view's name may hold a slash. */
+    /**
+     * Split before decoding, so that a view's name may hold a slash. They are held while the password is checked, and take
+     * many times the text's room, so only enough are kept to tell that no page has that many.
+     */
     private static List<String> segments(String rawPath) {
         return Stream.of(rawPath.split("/", -1))
                 .filter(segment -> !segment.isEmpty())
+                .limit(MOST_SEGMENTS + 1)
                 .map(segment -> Exchange.wellFormed(() -> new QueryStringDecoder(segment).path()))
                 .toList();
     }
