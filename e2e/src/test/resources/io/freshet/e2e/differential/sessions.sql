@@ -1,29 +1,29 @@
 -- One statement a line, in one session. A query that starts with VIEW is also read through a materialized view.
 
 -- A subquery is computed only for the rows that need it
-CREATE TABLE orders.kinds (id int PRIMARY KEY, kind text)
+CREATE TABLE orders.field_kinds (id int PRIMARY KEY, kind text)
 CREATE TABLE orders.entries (id int PRIMARY KEY, field int, value text)
 CREATE TABLE orders.members (id int PRIMARY KEY, name text)
-INSERT INTO orders.kinds VALUES (1, 'member'), (2, 'note')
+INSERT INTO orders.field_kinds VALUES (1, 'member'), (2, 'note')
 INSERT INTO orders.entries VALUES (1, 1, '7'), (2, 2, 'hello')
 INSERT INTO orders.members VALUES (7, 'Ann')
 VIEW SELECT coalesce(CASE WHEN field = 2 THEN value END, (SELECT name FROM orders.members WHERE id = e.value::int)) FROM orders.entries e
 VIEW SELECT max((SELECT name FROM orders.members WHERE id = e.value::int)) FILTER (WHERE field = 1) FROM orders.entries e
 SELECT max((SELECT name FROM orders.members WHERE id = e.value::int)) FILTER (WHERE field = 1) OVER () FROM orders.entries e
 SELECT string_agg(value, ',' ORDER BY (SELECT name FROM orders.members WHERE id = e.value::int)) FILTER (WHERE field = 1) FROM orders.entries e
-VIEW SELECT CASE WHEN kind = 'member' THEN (SELECT id FROM orders.entries WHERE field = k.id ORDER BY value::int LIMIT 1) END FROM orders.kinds k
-SELECT (SELECT id FROM orders.entries WHERE field = k.id ORDER BY value::int LIMIT 1) FROM orders.kinds k WHERE kind = 'member'
-SELECT CASE WHEN kind = 'member' THEN 7 IN (SELECT value::int FROM orders.entries WHERE field = k.id OFFSET 0) END FROM orders.kinds k
+VIEW SELECT CASE WHEN kind = 'member' THEN (SELECT id FROM orders.entries WHERE field = k.id ORDER BY value::int LIMIT 1) END FROM orders.field_kinds k
+SELECT (SELECT id FROM orders.entries WHERE field = k.id ORDER BY value::int LIMIT 1) FROM orders.field_kinds k WHERE kind = 'member'
+SELECT CASE WHEN kind = 'member' THEN 7 IN (SELECT value::int FROM orders.entries WHERE field = k.id OFFSET 0) END FROM orders.field_kinds k
 VIEW SELECT id FROM orders.entries e WHERE field = 2 OR EXISTS (SELECT FROM orders.members WHERE id = e.value::int)
 SELECT id FROM orders.entries e WHERE field = 2 OR e.value::int NOT IN (SELECT id FROM orders.members)
 SELECT field = 1 AND EXISTS (SELECT FROM orders.members WHERE id = e.value::int) FROM orders.entries e
 SELECT id FROM orders.entries e WHERE field = 1 OR EXISTS (SELECT FROM orders.members WHERE id = e.value::int)
-VIEW SELECT coalesce(kind, (SELECT value FROM orders.entries WHERE value::int = 7)) FROM orders.kinds
-SELECT CASE WHEN id > 2 THEN (SELECT id FROM orders.entries ORDER BY value::int LIMIT 1) END FROM orders.kinds
-SELECT CASE WHEN id > 1 THEN (SELECT id FROM orders.entries ORDER BY value::int LIMIT 1) END FROM orders.kinds
-SELECT id > 0 OR EXISTS (SELECT FROM orders.entries GROUP BY value::int) FROM orders.kinds
-VIEW SELECT CASE WHEN id > 1 THEN (SELECT count(*) FROM orders.entries WHERE 10 / id > 5) END FROM orders.kinds
-VIEW WITH refs AS MATERIALIZED (SELECT value FROM orders.entries e JOIN orders.kinds k ON k.id = e.field WHERE kind = 'member') SELECT name FROM orders.members m JOIN refs ON m.id = refs.value::int
+VIEW SELECT coalesce(kind, (SELECT value FROM orders.entries WHERE value::int = 7)) FROM orders.field_kinds
+SELECT CASE WHEN id > 2 THEN (SELECT id FROM orders.entries ORDER BY value::int LIMIT 1) END FROM orders.field_kinds
+SELECT CASE WHEN id > 1 THEN (SELECT id FROM orders.entries ORDER BY value::int LIMIT 1) END FROM orders.field_kinds
+SELECT id > 0 OR EXISTS (SELECT FROM orders.entries GROUP BY value::int) FROM orders.field_kinds
+VIEW SELECT CASE WHEN id > 1 THEN (SELECT count(*) FROM orders.entries WHERE 10 / id > 5) END FROM orders.field_kinds
+VIEW WITH refs AS MATERIALIZED (SELECT value FROM orders.entries e JOIN orders.field_kinds k ON k.id = e.field WHERE kind = 'member') SELECT name FROM orders.members m JOIN refs ON m.id = refs.value::int
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3 OR EXISTS (SELECT FROM orders.members WHERE id = n + 4)) SELECT n FROM r
 
 -- Collations
@@ -78,4 +78,4 @@ CREATE OR REPLACE MATERIALIZED VIEW member_rows AS SELECT id, name FROM orders.m
 SELECT * FROM member_documents
 DROP MATERIALIZED VIEW member_documents, member_rows
 
-DROP TABLE orders.kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers
+DROP TABLE orders.field_kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers
