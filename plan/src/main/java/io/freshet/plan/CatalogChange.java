@@ -27,6 +27,10 @@ public sealed interface CatalogChange {
     @Tag(5)
     record AlterTable(TableDef table) implements CatalogChange {}
 
+    /** Fails unless the table is at this {@link TableDef#revision}. An {@link AlterTable} alone can't tell a dropped column from its own new one. */
+    @Tag(20)
+    record RequireRevision(long table, int revision) implements CatalogChange {}
+
     @Tag(6)
     record DropTable(long id) implements CatalogChange {}
 
@@ -72,6 +76,10 @@ public sealed interface CatalogChange {
     /** Asks for a new definition of the view with the same relation. Its id names the request. */
     @Tag(13)
     record ReplaceView(ViewDef view) implements Replacing {}
+
+    /** Ties the requests that came before it in its batch together: if one is overtaken, all are given up. */
+    @Tag(21)
+    record ReplaceAllOrNone() implements Replacing {}
 
     /** Asks for a new plan of an outdated view, unless the definition that it was made from is gone or being replaced. */
     @Tag(14)

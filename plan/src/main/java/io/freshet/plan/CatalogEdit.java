@@ -31,6 +31,10 @@ final class CatalogEdit {
                 case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
                 case CatalogChange.CreateTable(TableDef table) -> create(table);
                 case CatalogChange.AlterTable(TableDef table) -> alter(table);
+                case CatalogChange.RequireRevision(long id, int revision) ->
+                    next.table(id).filter(table -> table.revision() != revision).ifPresent(table -> {
+                        throw alteredMeanwhile(table);
+                    });
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
                 case CatalogChange.PassFence fence -> pass(fence);
                 case CatalogChange.FollowTables follow ->
@@ -134,9 +138,7 @@ final class CatalogEdit {
             return;
         }
         if (!table.descendsFrom(current)) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
+            throw alteredMeanwhile(table);
         }
         // A retired definition may go on reading the column, since nothing that it computes from now on is shown.
         for (int place : table.dropped()) {
@@ -145,6 +147,12 @@ final class CatalogEdit {
             }
         }
         next.add(table.atGeneration(current.generation()));
+    }
+
+    private static SqlException alteredMeanwhile(TableDef table) {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
     }
 
     private void pass(CatalogChange.PassFence fence) {
@@ -197,6 +205,7 @@ final class CatalogEdit {
                 requireTables(view);
                 next.replacements.request(view, next.version());
             }
+            case CatalogChange.ReplaceAllOrNone _ -> next.replacements.tie(next.version());
             case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
             case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(drafts);
             case CatalogChange.SwitchViews change -> next.replacements.complete(change);

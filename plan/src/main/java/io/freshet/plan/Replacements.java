@@ -45,8 +45,13 @@ public final class Replacements {
     private final RetiredViews retired;
     private ViewNames drafts;
 
-    /** A definition that was asked for. Those of one {@code batch} came from one transaction. */
-    public record Request(ViewDef view, long batch) {}
+    /**
+     * A definition that was asked for. Those of one {@code batch} came from one transaction.
+     *
+     * @param tied whether it is given up with any other of its batch. Earlier releases stored nothing, which is false.
+     */
+    public record Request(
+            ViewDef view, long batch, @Nullable Boolean tied) {}
 
     /** How a request ended: with a switch, or else with the error. */
     public record Ending(long request, @Nullable SqlError error) {}
@@ -170,8 +175,8 @@ public final class Replacements {
             throw CatalogEdit.missing(view.name());
         }
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
-        end(earlier -> earlier.view.relation() == view.relation(), concurrent(view, "replaced again"));
-        requests.add(new Request(view, batch));
+        overtake(view, "replaced again");
+        requests.add(new Request(view, batch, false));
         if (Objects.equals(view.dialect(), current.dialect())
                 && view.sql().equals(current.sql())
                 && view.plan().equals(current.plan())
@@ -196,7 +201,7 @@ public final class Replacements {
                 abandon(members.getFirst().id(), conflict.error());
             }
         }
-        views.forEach(view -> requests.add(new Request(view, batch)));
+        views.forEach(view -> requests.add(new Request(view, batch, false)));
         drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
         switches().stream()
                 .filter(members -> members.stream()
@@ -204,6 +209,19 @@ public final class Replacements {
                                 .filter(own -> own.batch == batch)
                                 .isPresent()))
                 .forEach(members -> members.forEach(draft -> closing.add(draft.id())));
+    }
+
+    void tie(long batch) {
+        requests.replaceAll(request -> request.batch == batch ? new Request(request.view, batch, true) : request);
+    }
+
+    /** Gives up the view's request, and those that are tied to it. */
+    private void overtake(ViewDef view, String fate) {
+        requestFor(view)
+                .ifPresent(own -> end(
+                        request -> request.view.relation() == view.relation()
+                                || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
+                        concurrent(view, fate)));
     }
 
     void abandon(long id, SqlError reason) {
@@ -251,7 +269,7 @@ public final class Replacements {
 
     /** Lets go of all that belongs to a view that has been dropped. */
     void dropped(ViewDef view) {
-        end(request -> request.view.relation() == view.relation(), concurrent(view, "dropped"));
+        overtake(view, "dropped");
         draftOf(view).ifPresent(draft -> closing.remove(draft.id()));
         retired.forgetRelation(view.relation());
         forgetReadersOf(view.id());

@@ -68,6 +68,20 @@ class ReplacementsTest {
     }
 
     @Test
+    void ifOneOfATransactionsRequestsIsOvertakenAllAreGivenUp() {
+        Catalog both =
+                start.apply(List.of(replace(10, BASE), replace(11, OTHER), new CatalogChange.ReplaceAllOrNone()));
+
+        for (CatalogChange change : List.of(replace(12, OTHER), new CatalogChange.DropView(OTHER.id()))) {
+            Replacements after = Catalog.of(both.snapshot()).apply(change).replacements();
+
+            assertThat(after.draftOf(BASE)).isEmpty();
+            assertThat(after.ending(10).orElseThrow().error()).isNotNull();
+            assertThatThrownBy(() -> close(both).apply(change)).hasMessageContaining("being replaced just now");
+        }
+    }
+
+    @Test
     void aDependentThatIsCreatedMeanwhileFollowsWithoutRestartingTheOthers() {
         Catalog next = building.apply(new CatalogChange.CreateView(reader(4, "late", ABOVE)));
 

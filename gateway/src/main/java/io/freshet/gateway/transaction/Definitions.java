@@ -141,6 +141,9 @@ public final class Definitions {
         fences.forEach(fence -> guarded.add(
                 new CatalogChange.PassFence(fence.table().id(), fence.table().generation())));
         guarded.addAll(changes);
+        if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
+            guarded.add(new CatalogChange.ReplaceAllOrNone());
+        }
         return altered.checkNewTables(job)
                 .thenCompose(_ -> changeCatalog(cluster, job, guarded, id))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)

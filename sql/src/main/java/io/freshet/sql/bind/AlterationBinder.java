@@ -53,7 +53,13 @@ final class AlterationBinder {
         List<CatalogChange> changes = definitions.dropViews(droppedViews, true, notices);
         return definitions.define(
                 TAG,
-                table.equals(before) ? changes : Lists.append(changes, new CatalogChange.AlterTable(table)),
+                table.equals(before)
+                        ? changes
+                        : Lists.concat(
+                                changes,
+                                List.of(
+                                        new CatalogChange.RequireRevision(before.id(), before.revision()),
+                                        new CatalogChange.AlterTable(table))),
                 notices);
     }
 
