@@ -43,6 +43,11 @@ public final class OneShot {
         return Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Hints.ofRows(Map.of()), Set.of());
     }
 
+    /** Lets the result's rows hold ERROR values, for a caller that may not need them all. Call it before any input is fed. */
+    public void keepErrorsInRows() {
+        range.keepErrorsInRows();
+    }
+
     /** The distinct scans whose rows it needs. */
     public List<Plan> leaves() {
         return List.copyOf(sources.keySet());

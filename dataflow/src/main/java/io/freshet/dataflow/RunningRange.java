@@ -67,6 +67,10 @@ final class RunningRange implements RangeDataflow {
         feed(source.node(), layout, Telescope.collapse(changes));
     }
 
+    void keepErrorsInRows() {
+        results.keepErrorsInRows();
+    }
+
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");
         evictions.fed(changes.size());

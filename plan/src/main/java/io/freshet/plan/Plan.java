@@ -227,6 +227,11 @@ public sealed interface Plan {
             implements Plan {
         public static final long NO_LIMIT = Long.MAX_VALUE;
 
+        /** Whether it gives its input as it is, and only keeps that input's joins apart from those above. */
+        public boolean isFence() {
+            return partition.isEmpty() && order.isEmpty() && offset == 0 && limit == NO_LIMIT && !numbered;
+        }
+
         @Override
         public List<SqlType> types() {
             return numbered ? concat(input.types(), List.of(SqlType.INT8)) : input.types();

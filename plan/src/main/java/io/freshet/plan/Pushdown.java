@@ -26,12 +26,17 @@ public final class Pushdown {
             case Plan.Filter(Plan input, Expr predicate)
             when input.inputs().isEmpty() ->
                 conditions.isEmpty() ? node : new Plan.Filter(input, Exprs.and(predicate, Exprs.and(conditions)));
+            // PostgreSQL computes nothing under a false condition, so nothing there can fail.
+            case Plan.Filter filter
+            when filter.predicate().equals(Exprs.FALSE)
+                    && filter.find(Plan.RecursiveScan.class).isEmpty() -> new Plan.Values(filter.types(), List.of());
             case Plan.Filter filter -> filter.mapInputs(input -> push(input, plus(conditions, filter.predicate())));
             case Plan.Project project -> project.mapInputs(input -> push(input, below(conditions, project.outputs())));
             case Plan.Aggregate aggregate
             when !aggregate.keys().isEmpty() ->
                 aggregate.mapInputs(input -> push(input, below(conditions, aggregate.keys())));
             case Plan.Join join -> push(join, conditions);
+            case Plan.TopK top when top.isFence() -> top.mapInputs(input -> push(input, conditions));
             default -> node.mapInputs(Pushdown::apply);
         };
     }

@@ -78,7 +78,9 @@ final class Calls {
         List<Expr> each = ArrayValues.elements(given).stream()
                 .map(fraction -> percentile(fraction, call.type().elementType()))
                 .toList();
-        Expr array = new Resolver().cast(new Resolver().array(each), call.type(), CastContext.IMPLICIT);
+        Expr array = each.isEmpty()
+                ? new Expr.Literal(given, call.type())
+                : new Resolver().cast(new Resolver().array(each), call.type(), CastContext.IMPLICIT);
         Expr any = new Expr.Compare(Comparison.GREATER, measure(AggregateKind.COUNT, SqlType.INT8), Exprs.int8(0));
         return new Expr.Case(List.of(new Expr.When(any, array)), Exprs.nullOf(call.type()), call.type());
     }

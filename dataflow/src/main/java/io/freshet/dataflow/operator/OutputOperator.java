@@ -26,7 +26,7 @@ public final class OutputOperator extends Operator {
         boolean failed = false;
         for (int i = 0; i < width; i++) {
             columns[i] = chunk.vector(i);
-            failed |= Results.hasError(columns[i], chunk.size());
+            failed |= !results.keepsErrors() && Results.hasError(columns[i], chunk.size());
         }
         for (int row = 0; row < chunk.size(); row++) {
             int[] views = recipients.of(chunk, row);

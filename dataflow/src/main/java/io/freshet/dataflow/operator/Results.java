@@ -23,6 +23,7 @@ public final class Results {
     private final RowBuilder entry = new RowBuilder();
     private final Changes[] pieces;
     private final int maxRowBytes;
+    private boolean keepsErrors;
 
     /** A row of more than {@code maxRowBytes} becomes an error. */
     public Results(StateStore store, int views, int maxRowBytes) {
@@ -31,6 +32,15 @@ public final class Results {
         this.pieces = IntStream.range(0, views)
                 .mapToObj(_ -> new Changes(RowBatch.builder(), RowBatch.builder()))
                 .toArray(Changes[]::new);
+    }
+
+    /** From now on an ERROR in a result's column stays there, for the reader to raise if it needs that row. */
+    public void keepErrorsInRows() {
+        keepsErrors = true;
+    }
+
+    boolean keepsErrors() {
+        return keepsErrors;
     }
 
     public static boolean hasError(Vector values, int size) {

@@ -37,7 +37,16 @@ class SetConfigTest {
                         "SELECT set_config(NULL, 'admin', false)",
                         "SELECT coalesce('given', current_setting('app.never'))",
                         "SELECT CASE WHEN id = 9 THEN current_setting('app.never') END AS c FROM orders.wire",
-                        "SELECT id FROM orders.wire WHERE note = current_setting('app.never')")
+                        "SELECT id FROM orders.wire WHERE note = current_setting('app.never')",
+                        "SELECT id FROM orders.wire WHERE id = 9 AND note = %s",
+                        "SELECT id FROM orders.wire WHERE id = 1 AND (id < 2 OR note = %s)",
+                        "SELECT id FROM orders.wire WHERE CASE WHEN id = 9 THEN %s END = note",
+                        "SELECT id FROM orders.wire WHERE CASE WHEN id = 1 THEN %s END = note",
+                        "SELECT id FROM orders.wire WHERE id = length(%s)",
+                        "SELECT 'first' UNION ALL SELECT %s LIMIT 1",
+                        "SELECT current_setting('app.never') FROM orders.wire WHERE id = 9",
+                        "UPDATE orders.wire SET note = current_setting('app.never') WHERE id = 9",
+                        "UPDATE orders.wire SET note = current_setting('app.never') WHERE id = 1")
                 .map(form -> form.formatted(SET))
                 .map(sql -> script(
                         sql,
@@ -45,6 +54,19 @@ class SetConfigTest {
                                 .query(sql)
                                 .query("SHOW app.role")
                                 .await("ZZZ")));
+    }
+
+    @Test
+    void aCursorMakesItsCallAtTheFirstFetch() throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run("SET app.role = 'guest'", "BEGIN", "DECLARE later CURSOR FOR SELECT " + SET);
+            assertThat(client.value("SHOW app.role")).isEqualTo("guest");
+            assertThat(client.value("FETCH later")).isEqualTo("admin");
+            assertThat(client.value("SHOW app.role")).isEqualTo("admin");
+
+            client.run("DECLARE stale CURSOR FOR SELECT current_setting('app.role')", "SET app.role = 'other'");
+            assertThat(client.error("FETCH stale")).isEqualTo("0A000");
+        }
     }
 
     @Test
@@ -56,7 +78,12 @@ class SetConfigTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"WITH unused AS (SELECT %s) SELECT 1", "UPDATE orders.configured SET note = %s"})
+    @ValueSource(
+            strings = {
+                "WITH unused AS (SELECT %s) SELECT 1",
+                "UPDATE orders.configured SET note = %s",
+                "SELECT now()::date, set_config('TimeZone', 'Asia/Tokyo', true) FROM generate_series(1, 2)"
+            })
     void aCallThatNoTrialCanDecideIsRefused(String form) throws SQLException {
         try (Client client = Client.of(1)) {
             client.run("CREATE TABLE IF NOT EXISTS orders.configured (id int PRIMARY KEY, note text)");

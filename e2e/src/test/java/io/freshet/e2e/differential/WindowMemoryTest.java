@@ -20,6 +20,7 @@ class WindowMemoryTest {
             strings = {
                 "SELECT first_value(note) OVER (ORDER BY id) FROM (SELECT id, repeat('x', 15000 / id / id) AS note FROM generate_series(1, 20000) id) t",
                 "SELECT string_agg('xxxxxxxxxx', '') OVER (ORDER BY id) FROM generate_series(1, 6000) id",
+                "SELECT row_number() OVER (ORDER BY id), note FROM (SELECT id, repeat('x', 500) AS note FROM generate_series(1, 20000) id) t",
                 "SELECT lag(a) OVER () FROM (SELECT 1 AS a FROM generate_series(1, 2000), generate_series(1, 2000) b) t"
             })
     void aPartitionIsStoppedSoonAfterItPassesTheLimit(String query) {

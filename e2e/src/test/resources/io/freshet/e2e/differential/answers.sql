@@ -149,3 +149,31 @@ SELECT json_agg(row_to_json(g) ORDER BY n)::text FROM (SELECT generate_series(1,
 SELECT regr_avgx(1, x) AS a, regr_avgy(-x, 1) AS b, regr_sxx(1, x) AS c FROM (VALUES ('Infinity'::float8), (1)) v(x)
 SELECT a[1][1] AS deep, (a[1])[1] AS inside, (ARRAY[1])[1][1] AS plain, ('[[1, 2]]'::jsonb)[0][1] AS path FROM (SELECT ARRAY['[1, 2]'::jsonb] AS a) s
 SELECT (ARRAY[1])[1][1][1][1][1][1][1]
+
+-- A cast that gives NULL for a value
+SELECT * FROM (SELECT timestamp 'infinity' AS t UNION ALL SELECT '2024-01-01') q WHERE time '01:00' NOT IN (SELECT q.t::time)
+SELECT * FROM (SELECT t::time AS clock FROM (SELECT timestamp 'infinity' AS t UNION ALL SELECT '2024-01-01') q) r WHERE clock IS NULL
+
+-- One variable is constant, and the other is not finite
+SELECT corr(f, 1), corr(1, f), regr_r2(f, 1), regr_r2(1, f), corr(f, f), regr_r2(f, f) FROM (VALUES ('Infinity'::float8), (1)) v (f)
+SELECT percentile_disc('{}'::float8[]) WITHIN GROUP (ORDER BY i), percentile_cont('{}'::float8[]) WITHIN GROUP (ORDER BY i) FROM generate_series(1, 2) i
+
+-- The keys of grouping sets are found again after simplifying
+SELECT i, NOT i >= 2, (i >= 2) = false, (NOT i >= 2)::int, NOT i < 2 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2) ORDER BY 1, 2
+SELECT i, i < 2 FROM generate_series(1, 2) i GROUP BY CUBE (i, NOT i >= 2) ORDER BY 1, 2
+SELECT i, i < 2 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2) HAVING NOT i >= 2 ORDER BY 1, 2
+SELECT i, i < 2 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2) HAVING NOT i >= 2 OR count(*) > 5
+SELECT c, NOT c IS NOT NULL, c IS NOT NULL FROM unnest('{1,NULL}'::int[]) c GROUP BY c, ROLLUP (c IS NULL) ORDER BY 1, 2
+SELECT i, NOT i NOT IN (1, 3), i NOT IN (1, 3), i = 1 OR i = 3 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i IN (1, 3)) ORDER BY 1, 2
+SELECT i, NOT (i >= 2 OR i < 0) FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2 AND i >= 0) ORDER BY 1, 2
+SELECT i, CASE WHEN true THEN i END + 2, i + (1 + 1), (SELECT i + 2) FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i + 2) ORDER BY 1, 2
+
+-- A key must be written as it is used
+SELECT i + (1 + 1) FROM generate_series(1, 2) i GROUP BY i + 2
+SELECT i IN (1, 3) FROM generate_series(1, 2) i GROUP BY i = 1, i = 3
+SELECT i NOT IN (1, 3) FROM generate_series(1, 2) i GROUP BY i IN (1, 3)
+SELECT i IS NOT NULL FROM generate_series(1, 2) i GROUP BY i IS NULL
+SELECT (SELECT i + 1) FROM generate_series(1, 2) i GROUP BY i + 1
+SELECT i IS NOT NULL, NOT i IS NULL, i + (1 + 1), i + 2 IN (SELECT 3) FROM generate_series(1, 2) i GROUP BY 1, 2, 3, i + 2 ORDER BY 3
+SELECT i + 1 FROM generate_series(1, 2) i JOIN (VALUES (1::bigint)) v (i) USING (i) GROUP BY i
+SELECT int8(i) + 1 FROM generate_series(1, 2) i GROUP BY i::bigint ORDER BY 1

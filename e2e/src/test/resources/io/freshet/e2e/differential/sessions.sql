@@ -78,4 +78,34 @@ CREATE OR REPLACE MATERIALIZED VIEW member_rows AS SELECT id, name FROM orders.m
 SELECT * FROM member_documents
 DROP MATERIALIZED VIEW member_documents, member_rows
 
-DROP TABLE orders.field_kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers
+-- Rows that nothing needs
+CREATE TABLE orders.refs (id int PRIMARY KEY, field int, value text)
+INSERT INTO orders.refs VALUES (1, 1, '7'), (2, 2, 'hello')
+SELECT value::int FROM orders.refs ORDER BY id LIMIT 1
+SELECT value::int FROM orders.refs ORDER BY id LIMIT 2
+SELECT value::int FROM orders.refs ORDER BY id DESC LIMIT 1 OFFSET 1
+SELECT id FROM orders.refs ORDER BY value::int LIMIT 1
+SELECT max(value)::int FROM orders.refs GROUP BY id ORDER BY id LIMIT 1
+SELECT max(value)::int FROM orders.refs GROUP BY id ORDER BY id LIMIT 2
+SELECT * FROM (SELECT count(*) FROM orders.refs GROUP BY value::int) q WHERE 1 = 0
+VIEW WITH r AS (SELECT value FROM orders.refs e JOIN orders.field_kinds k ON k.id = e.field WHERE kind = 'member') SELECT name, (SELECT count(*) FROM r) FROM orders.members m JOIN r ON m.id = r.value::int
+
+-- A prepared statement's literals stay as they were read
+SET TIME ZONE 'America/New_York'
+PREPARE new_year AS SELECT (timestamptz '2030-01-01')::text, date '2030-01-01'::timestamptz::text
+SET TIME ZONE 'Asia/Tokyo'
+EXECUTE new_year
+DEALLOCATE new_year
+
+-- A change of the zone reaches the rest of its statement
+SELECT t::text, set_config('TimeZone', 'America/Lima', true), t::text, (timestamptz '2030-01-01')::text FROM (SELECT timestamptz '2030-01-01Z' AS t) q
+SELECT set_config('TimeZone', 'America/Lima', true), (timestamptz '2030-01-01Z' + id * interval '1 hour')::text FROM orders.refs
+WITH z AS (SELECT set_config('TimeZone', 'America/Lima', true)) SELECT to_timestamp(id)::text FROM z, orders.refs
+SELECT set_config('TimeZone', 'America/Lima', true), set_config('app.day', to_timestamp(0)::text, true), set_config('TimeZone', 'Asia/Tokyo', true), to_timestamp(0)::text
+
+-- The name in a POSIX zone is an abbreviation
+SET TIME ZONE 'EST-3'
+SELECT (timestamptz '2026-06-01 12:00 EST')::text, (timestamp '2026-06-01 12:00' AT TIME ZONE 'est')::text, to_timestamp('2026 EST', 'YYYY TZ')::text, make_timestamptz(2026, 1, 1, 0, 0, 0, 'EST')::text
+SET TIME ZONE 'UTC'
+
+DROP TABLE orders.field_kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers, orders.refs

@@ -14,6 +14,7 @@ import io.freshet.expr.value.ValueType;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over a call's arguments, read where they lie in their vectors. Each byte that is read counts as a step of effort. */
 public final class Arguments {
@@ -59,6 +60,11 @@ public final class Arguments {
 
     ZoneId zone() {
         return site.zone;
+    }
+
+    @Nullable
+    String zoneName() {
+        return site.zoneName;
     }
 
     Collation collation() {

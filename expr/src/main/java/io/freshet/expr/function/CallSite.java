@@ -18,6 +18,9 @@ public final class CallSite {
     final List<ValueType> valueTypes;
     /** The time zone of the operands or the result, which resolution gives them where it matters. */
     final ZoneId zone;
+
+    /** Its name; null for UTC. */
+    final @Nullable String zoneName;
     /** Resolution gives all the strings among the operands one collation. */
     final Collation collation;
 
@@ -27,8 +30,10 @@ public final class CallSite {
     public CallSite(List<SqlType> argumentTypes, SqlType result) {
         this.types = argumentTypes;
         this.valueTypes = argumentTypes.stream().map(ValueType::of).toList();
-        this.zone = SessionZones.of(
-                types.stream().filter(type -> type.zone() != null).findFirst().orElse(result));
+        SqlType zoned =
+                types.stream().filter(type -> type.zone() != null).findFirst().orElse(result);
+        this.zone = SessionZones.of(zoned);
+        this.zoneName = zoned.zone();
         this.collation = types.stream()
                 .filter(SqlType::isCollatable)
                 .findFirst()

@@ -53,6 +53,13 @@ public final class Conversions {
                 };
     }
 
+    /** Whether the cast can make NULL of a value, as it does of JSON's null, and of an infinite timestamp's time of day. */
+    public static boolean mayGiveNull(SqlType from, SqlType to) {
+        return from.kind() == TypeKind.JSONB
+                || (to.kind() == TypeKind.TIME
+                        && (from.kind() == TypeKind.TIMESTAMP || from.kind() == TypeKind.TIMESTAMPTZ));
+    }
+
     /** The body of a cast, which changes the kind and then applies the modifier. */
     public static Body body(SqlType from, SqlType to, boolean explicit) {
         if (from.isArray() && to.isArray()) {

@@ -66,10 +66,12 @@ final class FormatFunctions {
                         : template(a, NumberTemplate::new).read(a.text(0)));
         library.strict(
                 "to_date(text, text) date",
-                a -> Datum.of(TimeScanner.scan(a.text(0), template(a), a.zone()).date()));
+                a -> Datum.of(
+                        TimeScanner.scan(a.text(0), template(a), a.zoneName()).date()));
         library.strict(
                 "to_timestamp(text, text) timestamptz",
-                a -> Datum.of(TimeScanner.scan(a.text(0), template(a), a.zone()).timestamp(a.zone())));
+                a -> Datum.of(
+                        TimeScanner.scan(a.text(0), template(a), a.zoneName()).timestamp(a.zone())));
     }
 
     private static List<TimeTemplate.Part> template(Arguments a) {

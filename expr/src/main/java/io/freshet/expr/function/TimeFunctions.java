@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds dates and times from their parts, changes their zones, and evens out intervals. */
 final class TimeFunctions {
@@ -55,7 +56,7 @@ final class TimeFunctions {
                 a -> Datum.of(toInstant(makeTimestamp(a), a.zone())));
         library.strict(
                 "make_timestamptz(" + DATE_AND_TIME + ", text) timestamptz",
-                a -> Datum.of(toInstant(makeTimestamp(a), zoneOrIsoOffset(a.text(6), a.zone()))));
+                a -> Datum.of(toInstant(makeTimestamp(a), zoneOrIsoOffset(a.text(6), a.zoneName()))));
         List<String> fields = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
         for (int count = 0; count <= fields.size(); count++) {
             String parameters = String.join(", ", fields.subList(0, count));
@@ -91,11 +92,11 @@ final class TimeFunctions {
     }
 
     static ZoneId zone(Arguments a, int index) {
-        return a.remembered(a.text(index), name -> TimeZones.named(name, a.zone()));
+        return a.remembered(a.text(index), name -> TimeZones.named(name, a.zoneName()));
     }
 
     /** Here alone a bare offset counts east as positive, and needs its sign. */
-    private static ZoneId zoneOrIsoOffset(String name, ZoneId session) {
+    private static ZoneId zoneOrIsoOffset(String name, @Nullable String session) {
         if (name.matches("\\d.*")) {
             throw Errors.invalidParameter("invalid input syntax for type numeric time zone: \"" + name + "\"");
         }

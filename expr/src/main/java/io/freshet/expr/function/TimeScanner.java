@@ -6,11 +6,11 @@ import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.TimeZones;
 import java.time.DayOfWeek;
 import java.time.Month;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads text by a template, for {@code to_date} and {@code to_timestamp}. Unless FX says otherwise, it is loose about separators. */
 final class TimeScanner {
@@ -24,7 +24,7 @@ final class TimeScanner {
 
     private final String text;
     private final ScannedTime time;
-    private final ZoneId session;
+    private final @Nullable String session;
     private int at;
     private boolean exact;
 
@@ -34,13 +34,13 @@ final class TimeScanner {
     /** Whether the number that is being read ends at the first other character, and not after its usual width. */
     private boolean delimited;
 
-    private TimeScanner(String text, ZoneId session) {
+    private TimeScanner(String text, @Nullable String session) {
         this.session = session;
         this.text = text;
         this.time = new ScannedTime(text);
     }
 
-    static ScannedTime scan(String text, List<TimeTemplate.Part> template, ZoneId session) {
+    static ScannedTime scan(String text, List<TimeTemplate.Part> template, @Nullable String session) {
         TimeScanner scanner = new TimeScanner(text, session);
         for (int i = 0; i < template.size() && scanner.at < text.length(); i++) {
             TimeTemplate.Part part = template.get(i);

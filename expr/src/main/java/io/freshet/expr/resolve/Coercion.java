@@ -27,14 +27,20 @@ final class Coercion {
     private Expr now = new Expr.Now();
 
     private boolean forAnyZone;
+    private Conventions ofLiterals;
 
     Coercion(List<SqlType> declared, Conventions conventions) {
         this.conventions = conventions;
+        this.ofLiterals = conventions;
         this.parameters = new ArrayList<>(declared);
     }
 
     void fixNow(long unixMicros) {
         now = new Expr.Literal(Datum.of(Times.UNIX_EPOCH + unixMicros), SqlType.TIMESTAMPTZ);
+    }
+
+    void readLiteralsIn(@Nullable String zone) {
+        ofLiterals = conventions.movedTo(zone);
     }
 
     void leaveZoneOpen() {
@@ -135,12 +141,12 @@ final class Coercion {
         }
         // An interval's qualifier decides how it is read; any other modifier is applied by a cast.
         SqlType parsed = type.kind() == TypeKind.INTERVAL ? type : type.withoutModifier();
-        return new Expr.Literal(conventions.parse(text.text(), parsed), parsed);
+        return new Expr.Literal(ofLiterals.parse(text.text(), parsed), parsed);
     }
 
     private @Nullable Expr relativeTime(String text, SqlType type) {
         // A literal is read in the zone in which it is written, even for a default.
-        Coercion here = new Coercion(List.of(), conventions);
+        Coercion here = new Coercion(List.of(), ofLiterals);
         Expr today = here.cast(now, SqlType.DATE, CastContext.ASSIGNMENT);
         Expr time = switch (Ascii.lower(Ascii.trim(text))) {
             case "now" -> now;

@@ -40,6 +40,10 @@ public record Conventions(
         return new Conventions(zone, null, null);
     }
 
+    Conventions movedTo(@Nullable String otherZone) {
+        return new Conventions(otherZone, collation, currency, writtenFor, encoding);
+    }
+
     /** Reads a literal. As in a view of PostgreSQL's, a label stands for the same value after it has been renamed. */
     Datum parse(String text, SqlType type) {
         TypeDetail detail = type.scalar().detail();

@@ -58,6 +58,11 @@ public final class Resolver {
         coercion.fixNow(unixMicros);
     }
 
+    /** From here on literals are read in this time zone, where null is UTC, whichever the statement computes in. */
+    public void readLiteralsIn(@Nullable String zone) {
+        coercion.readLiteralsIn(zone);
+    }
+
     /** From here on nothing is computed that depends on the time zone, which {@link Zoning#moveTo} gives later. */
     public void leaveZoneOpen() {
         coercion.leaveZoneOpen();

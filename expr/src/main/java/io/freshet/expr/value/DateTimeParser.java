@@ -12,7 +12,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ final class DateTimeParser {
     private final boolean timeOnly;
     private final List<Field> fields;
     private final TimeParts parts;
-    private final ZoneId session;
+    private final @Nullable String session;
     private Prefix prefix = Prefix.NONE;
     private @Nullable ZoneId zone;
 
@@ -47,12 +46,12 @@ final class DateTimeParser {
     private long days;
     private long micros;
 
-    private DateTimeParser(String text, TypeKind kind, @Nullable ZoneId session) {
+    private DateTimeParser(String text, TypeKind kind, @Nullable String session) {
         this.text = text;
         this.timeOnly = kind == TypeKind.TIME;
         this.fields = TimeFields.of(text, ROOM, kind);
         this.parts = new TimeParts(() -> Errors.invalidDatetime(kind, text));
-        this.session = Objects.requireNonNullElse(session, ZoneOffset.UTC);
+        this.session = session;
     }
 
     static long date(String text) {
@@ -68,8 +67,13 @@ final class DateTimeParser {
         return new DateTimeParser(text, TypeKind.TIME, null).parse().micros;
     }
 
-    /** @param assumed the zone of a time that names none; null for a timestamp without time zone */
-    static long timestamp(String text, @Nullable ZoneId assumed) {
+    /**
+     * Reads either kind of timestamp.
+     *
+     * @param assumed the zone of a time that names none; null for a timestamp without time zone
+     * @param session that zone's name, which decides what abbreviations mean; null for UTC
+     */
+    static long timestamp(String text, @Nullable ZoneId assumed, @Nullable String session) {
         boolean zoned = assumed != null;
         long iso = IsoTimestamps.parse(text, zoned);
         if (iso != IsoTimestamps.NO_MATCH
@@ -77,7 +81,7 @@ final class DateTimeParser {
             return iso;
         }
         DateTimeParser parsed =
-                new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP, assumed).parse();
+                new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP, session).parse();
         ZoneId zone = parsed.zone != null ? parsed.zone : assumed;
         long offset = zoned && zone != null && Times.isFinite(parsed.days)
                 ? TimeZones.offsetAtLocal(zone, parsed.days, parsed.micros)

@@ -51,10 +51,23 @@ public final class SessionZones {
         if (name == null) {
             return "UTC";
         }
+        String word = posixWord(name);
+        return word != null ? word : ZoneAbbreviations.at(named(name), instant);
+    }
+
+    /** What a word in lower case means, if it is one of this zone's abbreviations. */
+    static @Nullable ZoneId meaning(String word, String name) {
+        return word.matches("[a-z]+") && word.equalsIgnoreCase(posixWord(name))
+                ? named(name)
+                : ZoneAbbreviations.meaning(word, named(name));
+    }
+
+    /** What stands before the offset in a zone such as {@code EST5}, and is its only abbreviation; null for a region. */
+    private static @Nullable String posixWord(String name) {
         Matcher posix = POSIX.matcher(name);
         return ZoneDatabase.find(Ascii.lower(name)) == null && posix.matches()
                 ? name.substring(0, posix.start(1)).replaceAll("[<>]", "")
-                : ZoneAbbreviations.at(named(name), instant);
+                : null;
     }
 
     /** The zone in which a type's values are read and written. */

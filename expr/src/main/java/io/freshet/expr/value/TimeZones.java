@@ -39,7 +39,7 @@ public final class TimeZones {
     private TimeZones() {}
 
     /** The zone of this name or abbreviation, in any case; 22023 if there is none. */
-    public static ZoneId named(String name, ZoneId session) {
+    public static ZoneId named(String name, @Nullable String session) {
         Abbreviation abbreviation = abbreviation(Ascii.lower(name), session);
         return abbreviation != null ? abbreviation.zone : fullyNamed(name);
     }
@@ -78,9 +78,9 @@ public final class TimeZones {
         return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? west : -west);
     }
 
-    /** The session's zone has the first say in what an abbreviation means. */
-    public static @Nullable Abbreviation abbreviation(String lowerCase, ZoneId session) {
-        ZoneId own = ZoneAbbreviations.meaning(lowerCase, session);
+    /** The session's zone, where null is UTC, has the first say in what an abbreviation means. */
+    public static @Nullable Abbreviation abbreviation(String lowerCase, @Nullable String session) {
+        ZoneId own = session == null ? null : SessionZones.meaning(lowerCase, session);
         List<String> entry = ABBREVIATIONS.get(lowerCase);
         if (own != null || entry == null) {
             return own == null ? null : new Abbreviation(own, false);

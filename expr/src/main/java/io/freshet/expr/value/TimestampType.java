@@ -3,12 +3,14 @@ package io.freshet.expr.value;
 import io.freshet.expr.Datum;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** {@code timestamp}, which ignores a zone in its input, and {@code timestamptz}, which is read and written in a zone. */
-record TimestampType(boolean zoned, int precision, ZoneId zone) implements PlainWordType {
+record TimestampType(
+        boolean zoned, int precision, ZoneId zone, @Nullable String zoneName) implements PlainWordType {
     @Override
     public Datum parse(String text) {
-        return fit(Datum.of(DateTimeParser.timestamp(text, zoned ? zone : null)), false);
+        return fit(Datum.of(DateTimeParser.timestamp(text, zoned ? zone : null, zoneName)), false);
     }
 
     @Override

@@ -23,7 +23,11 @@ final class ValueTypes {
             case DATE -> new DateType();
             case TIME -> new TimeType(type.secondsPrecision());
             case TIMESTAMP, TIMESTAMPTZ ->
-                new TimestampType(type.kind() == TypeKind.TIMESTAMPTZ, type.secondsPrecision(), SessionZones.of(type));
+                new TimestampType(
+                        type.kind() == TypeKind.TIMESTAMPTZ,
+                        type.secondsPrecision(),
+                        SessionZones.of(type),
+                        type.zone());
             case INTERVAL -> new IntervalType(type.intervalFields(), type.secondsPrecision());
             case UUID -> new UuidType();
             case BYTEA -> new ByteaType();

@@ -40,12 +40,18 @@ public final class CompiledQuery {
     private final List<ViewDef> views;
     private final Catalog catalog;
     private final Predicate<ViewDef> stored;
+    private final BitSet testedHere;
     private final Map<Leaf, Plan> placeholders = new HashMap<>();
 
     private record Leaf(Plan scan, Expr filter, BitSet read) {}
 
     /** Compiles a query. A view that is not {@code stored} is computed from its definition. */
     public CompiledQuery(Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
+        this(select, catalog, stored, new BitSet());
+    }
+
+    private CompiledQuery(Bound.Select select, Catalog catalog, Predicate<ViewDef> stored, BitSet testedHere) {
+        this.testedHere = testedHere;
         this.select = select;
         this.catalog = catalog;
         this.stored = stored;
@@ -61,6 +67,25 @@ public final class CompiledQuery {
         this.inputOrder = projection == null ? List.of() : inputOrder(plan, select.order());
     }
 
+    /** The same query, but no source or mirror gets a condition that reads one of these parameters, as it might look for its value. */
+    public CompiledQuery testingHere(BitSet parameters) {
+        return new CompiledQuery(select, catalog, isStored(), parameters);
+    }
+
+    /** Another query over the same inputs. */
+    public CompiledQuery of(Bound.Select other) {
+        return new CompiledQuery(other, catalog, isStored(), testedHere);
+    }
+
+    /** A plan outlives the transaction that it was compiled in, so that is not asked again. */
+    private Predicate<ViewDef> isStored() {
+        return views::contains;
+    }
+
+    public Bound.Select select() {
+        return select;
+    }
+
     static int place(Plan placeholder) {
         return Integer.parseInt(((Plan.SystemScan) placeholder).name());
     }
@@ -70,9 +95,10 @@ public final class CompiledQuery {
         return switch (node) {
             case Plan.ViewScan scan
             when !stored.test(view(scan)) -> extract(view(scan).plan(), read);
-            case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> placeholder(input, predicate, read);
+            case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> filtered(input, predicate, read);
 
             case Plan leaf when isLeaf(leaf) -> placeholder(leaf, Exprs.TRUE, read);
+            case Plan.TopK top when top.isFence() -> top.mapInputs(input -> extract(input, read));
             // Here any column may break a tie.
             case Plan.TopK _, Plan.Window _ -> node.mapInputs(input -> extract(input, ColumnUse.all(input)));
             default -> {
@@ -80,6 +106,20 @@ public final class CompiledQuery {
                 yield node.mapInputs(input -> extract(input, used.next()));
             }
         };
+    }
+
+    private Plan filtered(Plan leaf, Expr predicate, BitSet read) {
+        List<Expr> own = Exprs.conjuncts(predicate).stream()
+                .filter(test ->
+                        Exprs.anyMatch(test, part -> part instanceof Expr.Param param && testedHere.get(param.index())))
+                .toList();
+        if (own.isEmpty()) {
+            return placeholder(leaf, predicate, read);
+        }
+        Expr rest = Exprs.and(Exprs.conjuncts(predicate).stream()
+                .filter(test -> !own.contains(test))
+                .toList());
+        return new Plan.Filter(placeholder(leaf, rest, plus(read, List.of(predicate))), predicate);
     }
 
     private static List<SortKey> inputOrder(Plan plan, List<SortKey> order) {
@@ -97,14 +137,6 @@ public final class CompiledQuery {
     /** The views that it reads from the mirror. */
     public List<ViewDef> views() {
         return views;
-    }
-
-    /** The conditions that the mirror or a source may apply for it. */
-    public List<Expr> inputFilters() {
-        return placeholders.keySet().stream()
-                .filter(leaf -> leaf.scan instanceof Plan.ViewScan || leaf.scan instanceof Plan.TableScan)
-                .map(Leaf::filter)
-                .toList();
     }
 
     /** The scan that a placeholder in {@link #plan} stands for. */

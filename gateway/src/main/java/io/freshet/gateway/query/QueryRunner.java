@@ -92,14 +92,19 @@ public final class QueryRunner {
         }
         RowSource input = inputs.getFirst().rows();
         return query.select.order().isEmpty()
-                ? CompletableFuture.completedFuture(project(Rows.cut(input, offset, limit), projection))
-                : sortAndCut(project(input, projection));
+                ? CompletableFuture.completedFuture(project(Rows.cut(input, offset, limit), projection, false))
+                : sortAndCut(project(input, projection, defersErrors()));
     }
 
-    private RowSource project(RowSource input, List<Evaluator> outputs) {
+    /** Whether a result that fails does so only once its row is known to lie within the LIMIT. */
+    private boolean defersErrors() {
+        return limit < Long.MAX_VALUE && !List.of().equals(query.projection);
+    }
+
+    private RowSource project(RowSource input, List<Evaluator> outputs, boolean keepsErrors) {
         return outputs.isEmpty()
                 ? input
-                : Rows.project(input, query.plan.inputs().getFirst().types().size(), outputs, bindings);
+                : Rows.project(input, query.plan.inputs().getFirst().types().size(), outputs, bindings, keepsErrors);
     }
 
     /** The inputs stream through the operators, so only those take memory. */
@@ -108,6 +113,9 @@ public final class QueryRunner {
         CompletableFuture<RowSource> result = job.offload(
                         () -> new OneShot(fixedPlan(), new Limits(Rows.MAX_QUERY_BYTES, this::checkpoint)))
                 .thenCompose(operators -> {
+                    if (defersErrors()) {
+                        operators.keepErrorsInRows();
+                    }
                     Iterator<Plan> leaves = operators.leaves().iterator();
                     return Futures.repeat(() -> leaves.hasNext()
                                     ? Futures.againAfter(feed(operators, leaves.next(), inputs))
@@ -154,7 +162,7 @@ public final class QueryRunner {
 
     private CompletableFuture<RowSource> sortAndCut(RowSource rows) {
         if (query.select.order().isEmpty()) {
-            return CompletableFuture.completedFuture(Rows.cut(rows, offset, limit));
+            return CompletableFuture.completedFuture(cut(rows));
         }
         return Rows.gather(job, rows)
                 .thenCompose(batches -> {
@@ -163,7 +171,14 @@ public final class QueryRunner {
                             Rows.byteSize(batches) > LIGHT_SORT_BYTES,
                             () -> Sorter.sort(batches, query.plan.types(), query.select.order(), wanted()));
                 })
-                .thenApply(sorted -> Rows.cut(RowSource.of(sorted), offset, limit));
+                .thenApply(sorted -> cut(RowSource.of(sorted)));
+    }
+
+    /** As in PostgreSQL, the rows that OFFSET skips can fail too. */
+    private RowSource cut(RowSource rows) {
+        return defersErrors()
+                ? Rows.cut(Rows.withoutErrors(Rows.cut(rows, 0, limit == 0 ? 0 : wanted())), offset, limit)
+                : Rows.cut(rows, offset, limit);
     }
 
     /** Views that are read together are at one moment, each restricted to its own sources. */

@@ -37,7 +37,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
     RowSource outputs(Cluster cluster) {
         List<Evaluator> outputs =
                 input.scan().outputs().stream().map(Evaluator::compile).toList();
-        return Rows.project(open(cluster), width(), outputs, bindings);
+        return Rows.project(open(cluster), width(), outputs, bindings, false);
     }
 
     private int width() {

@@ -5,6 +5,8 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.RowReader;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
@@ -46,8 +48,13 @@ public final class Rows {
         });
     }
 
-    /** The outputs of each row of {@code width} columns. */
-    public static RowSource project(RowSource input, int width, List<Evaluator> outputs, Bindings bindings) {
+    /**
+     * The outputs of each row of {@code width} columns.
+     *
+     * @param keepsErrors whether one that fails stays in its row, until {@link #withoutErrors} meets it
+     */
+    public static RowSource project(
+            RowSource input, int width, List<Evaluator> outputs, Bindings bindings, boolean keepsErrors) {
         return map(input, batch -> {
             RowBatch.Builder result = RowBatch.builder();
             RowBuilder row = new RowBuilder();
@@ -59,12 +66,36 @@ public final class Rows {
             for (int i = 0; entry.next(); i++) {
                 row.clear();
                 for (Vector value : values) {
-                    row.add(checked(value, i), i);
+                    row.add(keepsErrors ? value : checked(value, i), i);
                 }
                 result.add(entry.diff(), row);
             }
             return result.build();
         });
+    }
+
+    /** The same rows. It fails at the first that holds an ERROR. */
+    public static RowSource withoutErrors(RowSource input) {
+        return map(input, batch -> {
+            for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
+                for (int at = entry.offset();
+                        at < entry.offset() + entry.length();
+                        at = RowFormat.skip(entry.data(), at)) {
+                    check(entry.data(), at);
+                }
+            }
+            return batch;
+        });
+    }
+
+    /** Fails if the value that starts here is an ERROR. */
+    static void check(byte[] row, int at) {
+        if (RowFormat.tag(row, at) == RowFormat.ERROR) {
+            throw new RowReader()
+                    .wrap(row, at, RowFormat.skip(row, at) - at)
+                    .error(0)
+                    .toException();
+        }
     }
 
     private static Vector checked(Vector values, int row) {

@@ -45,6 +45,7 @@ public final class Sorter {
                 for (int key = 0; key < keyOffsets.length; key++) {
                     keyOffsets[key][row] = RowFormat.skip(
                             entry.data(), entry.offset(), keys.get(key).column());
+                    Rows.check(entry.data(), keyOffsets[key][row]);
                 }
             }
         }

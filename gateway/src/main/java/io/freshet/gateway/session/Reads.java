@@ -50,14 +50,14 @@ final class Reads {
         this.session = session;
     }
 
-    CompletableFuture<Result.Rows> rows(Job job, Bound.Rows statement, Planned planned, Bindings bindings) {
+    CompletableFuture<Result.Rows> rows(Job job, Bound.Rows statement, Execution execution) {
         CompletableFuture<RowSource> source = switch (statement) {
-            case Bound.Select _ -> select(job, planned, bindings);
+            case Bound.Select _ -> select(job, execution.planned(), execution.bindings());
             case Bound.Subscribe subscribe ->
-                subscribe(job, subscribe, bindings).thenApply(FeedRows::new);
+                subscribe(job, subscribe, execution.bindings()).thenApply(FeedRows::new);
         };
-        return source.thenApply(rows ->
-                new Result.Rows(statement.columns(), Formats.TEXT, new RowCursor(rows), count -> "SELECT " + count));
+        return source.thenApply(rows -> new Result.Rows(
+                statement.columns(), Formats.TEXT, new RowCursor(execution.rowsOf(rows)), count -> "SELECT " + count));
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {
@@ -225,7 +225,7 @@ final class Reads {
     }
 
     /** A subscription reads nothing of its transaction, so one declared outside a block lasts until it is closed. */
-    CompletableFuture<Result> declare(Job job, Bound.DeclareCursor cursor, Planned planned, Bindings bindings) {
+    CompletableFuture<Result> declare(Job job, Bound.DeclareCursor cursor, Execution execution) {
         Transaction transaction = session.transactions.current();
         boolean hold = cursor.withHold() || (cursor.rows() instanceof Bound.Subscribe && !transaction.isExplicit());
         if (!hold && transaction.isSingleStatement()) {
@@ -233,7 +233,7 @@ final class Reads {
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
         }
         session.portals.checkFree(cursor.name());
-        return rows(job, cursor.rows(), planned, bindings).thenApply(rows -> {
+        return rows(job, cursor.rows(), execution).thenApply(rows -> {
             Portal portal = new Portal(
                     new PreparedStatement(null, new Shape(List.of(), rows.columns()), 0),
                     List.of(),

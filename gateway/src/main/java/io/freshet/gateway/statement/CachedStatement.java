@@ -16,12 +16,16 @@ public final class CachedStatement {
     final Statements.Key key;
     final Statements owner;
 
+    /** Whether it is the only statement of its text, as one that is prepared is. */
+    private final boolean alone;
+
     /** A long statement, which belongs to one session, is planned off its loop. A plan keeps its whole catalog and the
      * values that it last computed, which nothing weighs, so it is let go when memory runs short.
      */
     private volatile SoftReference<@Nullable Planned> planned = new SoftReference<>(null);
 
-    CachedStatement(Parsed parsed, Statements.Key key, Statements owner) {
+    CachedStatement(Parsed parsed, Statements.Key key, Statements owner, boolean alone) {
+        this.alone = alone;
         this.parsed = parsed;
         this.key = key;
         this.owner = owner;
@@ -34,6 +38,15 @@ public final class CachedStatement {
 
     void setPlanned(@Nullable Planned latest) {
         planned = new SoftReference<>(latest);
+    }
+
+    /**
+     * The zone that its literals are read in when it runs in this one. That is the zone of its Parse or PREPARE, but the
+     * statements of a script are read one by one, and DDL when it runs.
+     */
+    @Nullable
+    String literalZone(@Nullable String zone) {
+        return alone && !isDefinition() ? key.zone() : zone;
     }
 
     public Statement syntax() {

@@ -44,7 +44,43 @@ public final class CallUses {
 
     /** Whether the call's error can wait until an expression needs its value. Otherwise it might be taken for a key. */
     public boolean mayFailLater(int call) {
-        return !unguarded.get(parameter(call));
+        if (!planned.prepared().sessionCalls().get(call).name().equals(SystemFunctions.CURRENT_SETTING)) {
+            return !unguarded.get(parameter(call));
+        }
+        // PostgreSQL's planner reads a setting that a condition compares with, to estimate the rows.
+        BitSet tested = new BitSet();
+        conditions().forEach(condition -> note(condition, true, new BitSet(), tested));
+        return !tested.get(parameter(call));
+    }
+
+    private Stream<Expr> conditions() {
+        CompiledQuery query = planned.compiled();
+        if (query == null) {
+            return planned.prepared().statement() instanceof Bound.Modify modify
+                    ? modify.writes().stream().flatMap(CallUses::conditions)
+                    : expressions(planned.prepared().statement()).stream();
+        }
+        Plan plan = query.select().plan();
+        return Stream.concat(
+                plan.find(Plan.Filter.class).stream().map(Plan.Filter::predicate),
+                plan.find(Plan.Join.class).stream().map(Plan.Join::condition));
+    }
+
+    private static Stream<Expr> conditions(Write write) {
+        return switch (write) {
+            case Write.Returning returning -> conditions(returning.write());
+            case Write.Update update -> Stream.of(update.where());
+            case Write.Delete delete -> Stream.of(delete.where());
+            case Write.Insert _, Write.Upsert _, Write.Truncate _ -> Stream.empty();
+        };
+    }
+
+    /** Fails with 0A000 unless a cursor that needs this call at all needs it for its first row. */
+    public void requireAtFirstRow(int call) {
+        if ((read.get(parameter(call)) && !unguarded.get(parameter(call)))
+                || !planned.query().select().plan().find(Plan.UnionAll.class).isEmpty()) {
+            throw refusal("that only some of a cursor's rows need");
+        }
     }
 
     /**
@@ -60,15 +96,13 @@ public final class CallUses {
             }
             return !read.get(parameter) && isInUnreadColumn();
         }
-        CompiledQuery query = planned.compiled();
-        BitSet filtering = new BitSet();
-        BitSet always = new BitSet();
-        (query == null ? expressions(planned.prepared().statement()) : query.inputFilters())
-                .forEach(filter -> note(filter, true, filtering, always));
-        if (filtering.get(parameter) && !always.get(parameter)) {
-            throw refusal("under a CASE or COALESCE in a condition on a table or view");
+        if (planned.compiled() == null && read.get(parameter)) {
+            if (!unguarded.get(parameter)) {
+                throw refusal("under a CASE or COALESCE in a subscription");
+            }
+            return true;
         }
-        return always.get(parameter) || (!read.get(parameter) && isInUnreadColumn());
+        return !read.get(parameter) && isInUnreadColumn();
     }
 
     /** The expressions of the rows that a plain INSERT adds, or none for any other statement. */
@@ -83,7 +117,7 @@ public final class CallUses {
                 : List.of();
     }
 
-    private int parameter(int call) {
+    public int parameter(int call) {
         return planned.prepared().parameterTypes().size() + call;
     }
 
@@ -144,7 +178,7 @@ public final class CallUses {
                 : 0;
     }
 
-    private static boolean reads(Expr expr, int parameter) {
+    static boolean reads(Expr expr, int parameter) {
         return Exprs.anyMatch(expr, part -> part instanceof Expr.Param param && param.index() == parameter);
     }
 

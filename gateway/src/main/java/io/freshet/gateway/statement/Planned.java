@@ -8,6 +8,8 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Prepared;
+import io.freshet.sql.bound.SessionCall;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,21 +17,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement bound to one catalog, in one time zone.
  *
+ * @param literalZone the zone that its literals were read in
  * @param compiled the SELECT that it is or holds, if any
  */
 public record Planned(
         Catalog catalog,
         @Nullable String zone,
+        @Nullable String literalZone,
         Prepared prepared,
         Shape shape,
         @Nullable CompiledQuery compiled,
         List<Need> needs) {
 
-    static Planned of(Catalog catalog, @Nullable String zone, Prepared prepared, Predicate<ViewDef> stored) {
+    static Planned of(
+            Catalog catalog,
+            @Nullable String zone,
+            @Nullable String literalZone,
+            Prepared prepared,
+            Predicate<ViewDef> stored) {
         Bound.Select select = select(prepared.statement());
         return new Planned(
                 catalog,
                 zone,
+                literalZone,
                 prepared,
                 new Shape(prepared.parameterTypes(), columns(prepared.statement())),
                 select == null ? null : new CompiledQuery(select, catalog, stored),
@@ -42,6 +52,25 @@ public record Planned(
             user.check(catalog, need.privilege(), need.relation());
         }
         return this;
+    }
+
+    /** The same, but such that the gateway itself tests the conditions which read these parameters, for each row. */
+    public Planned testingHere(BitSet parameters) {
+        return compiled == null
+                ? this
+                : new Planned(catalog, zone, literalZone, prepared, shape, compiled.testingHere(parameters), needs);
+    }
+
+    /** With other calls and, unless that is null, another query, which reads the same inputs. */
+    Planned with(List<SessionCall> calls, Bound.@Nullable Select select) {
+        return new Planned(
+                catalog,
+                zone,
+                literalZone,
+                new Prepared(prepared.statement(), prepared.parameterTypes(), calls),
+                shape,
+                select == null ? compiled : query().of(select),
+                needs);
     }
 
     public CompiledQuery query() {

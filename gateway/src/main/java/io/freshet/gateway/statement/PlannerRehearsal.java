@@ -33,7 +33,7 @@ public final class PlannerRehearsal {
             Catalog catalog = Catalog.empty(List.of("s"));
             for (var parsed : Sql.parse(SCRIPT)) {
                 Environment environment = new Environment(catalog, system, ids::incrementAndGet);
-                Planned planned = Planned.of(catalog, null, Sql.bind(parsed, environment, List.of()), _ -> true);
+                Planned planned = Planned.of(catalog, null, null, Sql.bind(parsed, environment, List.of()), _ -> true);
                 if (planned.prepared().statement() instanceof Bound.Define define) {
                     catalog = catalog.apply(define.changes());
                 }

@@ -10,6 +10,7 @@ import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
+import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.LinkedHashMap;
@@ -104,7 +105,8 @@ public final class Statements {
 
     /** This loop's own copy of another loop's statement, which was alone in its text. No plan may be shared between loops. */
     public CachedStatement adopt(CachedStatement foreign) {
-        Supplier<List<CachedStatement>> copy = () -> List.of(new CachedStatement(foreign.parsed, foreign.key, this));
+        Supplier<List<CachedStatement>> copy =
+                () -> List.of(new CachedStatement(foreign.parsed, foreign.key, this, true));
         return (foreign.key.text.length() > LIGHT_TEXT_CHARACTERS ? copy.get() : cached(foreign.key, copy)).getFirst();
     }
 
@@ -128,18 +130,37 @@ public final class Statements {
     }
 
     private List<CachedStatement> parse(Key key) {
-        return Sql.parse(key.text).stream()
-                .map(parsed -> new CachedStatement(parsed, key, this))
+        List<Parsed> all = Sql.parse(key.text);
+        return all.stream()
+                .map(parsed -> new CachedStatement(parsed, key, this, all.size() == 1))
                 .toList();
     }
 
     /** Plans a statement that is not a command, against the catalog as the transaction sees it, if its user may run it. */
-    @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
     public CompletableFuture<Planned> plan(
             Job job, CachedStatement statement, Transaction transaction, @Nullable String zone) {
-        Catalog catalog = transaction.catalog();
+        return plan(job, statement, transaction, transaction.catalog(), zone, statement.literalZone(zone));
+    }
+
+    /** Plans a statement again that has changed the time zone while it runs. Its names and literals stay as they are. */
+    public CompletableFuture<Planned> planInZone(
+            Job job, CachedStatement statement, Transaction transaction, Planned running, @Nullable String zone) {
+        return plan(job, statement, transaction, running.catalog(), zone, running.literalZone());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
+    private CompletableFuture<Planned> plan(
+            Job job,
+            CachedStatement statement,
+            Transaction transaction,
+            Catalog catalog,
+            @Nullable String zone,
+            @Nullable String literalZone) {
         Planned known = statement.planned();
-        if (known != null && known.catalog() == catalog && Objects.equals(known.zone(), zone)) {
+        if (known != null
+                && known.catalog() == catalog
+                && Objects.equals(known.zone(), zone)
+                && Objects.equals(known.literalZone(), literalZone)) {
             return CompletableFuture.completedFuture(known.allowedFor(transaction.user()));
         }
         if (statement.isDefinition()) {
@@ -154,11 +175,13 @@ public final class Statements {
                 () -> newId(ids),
                 transaction.nowMicros(),
                 id -> transaction.user().mayUse(catalog, id),
-                zone);
+                zone,
+                literalZone);
         Supplier<Planned> planning = () -> {
             Planned planned = Planned.of(
                     catalog,
                     zone,
+                    literalZone,
                     statement.key.assigned.isEmpty()
                             ? Sql.bind(statement.parsed, environment, statement.key.declared)
                             : Sql.bindArguments(statement.parsed, environment, statement.key.assigned),

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The functions of {@code pg_catalog} whose values only the session knows. All but one give NULL for a NULL argument. */
 public final class SystemFunctions {
     public static final String SET_CONFIG = "set_config";
+    public static final String CURRENT_SETTING = "current_setting";
     public static final String PG_SLEEP = "pg_sleep";
 
     private static final long MAX_SLEEP_MILLIS = Duration.ofDays(365).toMillis();
@@ -78,9 +79,9 @@ public final class SystemFunctions {
                 List.of(),
                 NAME,
                 (caller, _) -> caller.settings().get(Setting.CLIENT_ENCODING));
-        define("current_setting", List.of(TEXT), TEXT, (caller, arguments) -> setting(caller, arguments.get(0), false));
+        define(CURRENT_SETTING, List.of(TEXT), TEXT, (caller, arguments) -> setting(caller, arguments.get(0), false));
         define(
-                "current_setting",
+                CURRENT_SETTING,
                 List.of(TEXT, BOOLEAN),
                 TEXT,
                 (caller, arguments) -> setting(caller, arguments.get(0), isTrue(arguments.get(1))));

@@ -35,7 +35,8 @@ public sealed interface Expression {
 
     record Or(List<Expression> terms) implements Expression {}
 
-    record Not(Expression operand) implements Expression {}
+    /** It is {@code fused} if it stands within the test, as in {@code NOT IN} and {@code IS NOT TRUE}. */
+    record Not(Expression operand, boolean fused) implements Expression {}
 
     record IsNull(Expression operand, boolean negated) implements Expression {}
 

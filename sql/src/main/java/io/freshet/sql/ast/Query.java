@@ -26,7 +26,14 @@ public record Query(
         public static final With NONE = new With(false, List.of());
     }
 
-    public record CommonTable(String name, List<String> columns, Query query, boolean materialized) {}
+    public record CommonTable(String name, List<String> columns, Query query, Materialized materialized) {}
+
+    /** Whether a WITH query is computed apart from the queries that read it. */
+    public enum Materialized {
+        ALWAYS,
+        NEVER,
+        IF_READ_TWICE
+    }
 
     public sealed interface Body {}
 

@@ -3,7 +3,6 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr.Column;
-import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Query;
@@ -35,6 +34,7 @@ final class CommonTable {
     private @Nullable Selection self;
 
     private int selfReferences;
+    private int references;
 
     private CommonTable(Context context, Query.CommonTable definition, Scope scope) {
         this.context = context;
@@ -66,7 +66,13 @@ final class CommonTable {
 
     /** The table's rows, under fresh columns. */
     Input reference() {
-        return rows().toInput(context, definition.name());
+        Selection read = rows();
+        if (++references > 1
+                && definition.materialized() == Query.Materialized.IF_READ_TWICE
+                && read.rel().needsFence()) {
+            context.readTwice.add(definition);
+        }
+        return read.toInput(context, definition.name());
     }
 
     boolean dependsOn(BitSet columns) {
@@ -116,9 +122,9 @@ final class CommonTable {
                         && query.limit() == null
                         && query.offset() == null
                 ? union(union, define(query.with(), scope, context))
-                : named(fenced(new QueryBinder(context).bind(query, scope)));
-        rows = bound;
-        return bound;
+                : named(new QueryBinder(context).bind(query, scope));
+        rows = fenced(bound);
+        return rows;
     }
 
     private Selection union(Query.SetOperation union, Scope inner) {
@@ -155,10 +161,9 @@ final class CommonTable {
         return Selection.ordered(rel, Field.zip(Field.names(base.fields()), columns), Recursion.order(rel));
     }
 
-    /** As OFFSET 0 does, MATERIALIZED keeps the query's joins from being mixed with its readers'. */
     private Selection fenced(Selection query) {
-        return definition.materialized() && query.offset().equals(Selection.NO_COUNT)
-                ? new Selection(query.rel(), query.fields(), query.order(), Exprs.int8(0), query.limit())
+        return definition.materialized() == Query.Materialized.ALWAYS || context.readTwice.contains(definition)
+                ? Selection.ordered(query.rel().fenced(), query.fields(), query.order())
                 : query;
     }
 

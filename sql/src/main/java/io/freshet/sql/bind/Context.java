@@ -7,6 +7,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
+import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
@@ -15,11 +16,14 @@ import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Subqueries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all the binders of one statement share. */
@@ -44,6 +48,9 @@ final class Context {
     /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
     final Deque<CommonTable> openTables = new ArrayDeque<>();
 
+    /** The WITH queries that are known to be read more than once, and so are computed apart. */
+    final Set<Query.CommonTable> readTwice;
+
     /** What the names meant before, while a view is bound again. */
     @Nullable
     References references;
@@ -53,16 +60,23 @@ final class Context {
     private @Nullable String storedIn;
     private long repeatedNodes;
 
-    private Context(Environment environment, List<SqlType> declared, int highestParameter, Databases databases) {
+    private Context(
+            Environment environment,
+            List<SqlType> declared,
+            int highestParameter,
+            Databases databases,
+            Set<Query.CommonTable> readTwice) {
+        this.readTwice = readTwice;
         this.environment = environment;
         this.databases = databases;
         this.resolver = new Resolver(declared, databases.conventions(environment.zone()));
+        this.resolver.readLiteralsIn(environment.literalZone());
         this.parameters = Math.max(declared.size(), highestParameter);
     }
 
     /**
      * Binds a statement by the conventions of the databases that it reads. Which those are shows only once it is bound, so
-     * it is bound again if they have any.
+     * it is bound again if they have any, or if it turns out to read a WITH query twice.
      */
     static <T> T bind(
             Environment environment, List<SqlType> declared, int highestParameter, Function<Context, T> binder) {
@@ -75,9 +89,12 @@ final class Context {
             int highestParameter,
             Databases databases,
             Function<Context, T> binder) {
+        Set<Query.CommonTable> readTwice = Collections.newSetFromMap(new IdentityHashMap<>());
+        Supplier<T> attempt =
+                () -> binder.apply(new Context(environment, declared, highestParameter, databases, readTwice));
         try {
-            T bound = binder.apply(new Context(environment, declared, highestParameter, databases));
-            if (databases.conventions(null).equals(Conventions.PLAIN)) {
+            T bound = attempt.get();
+            if (readTwice.isEmpty() && databases.conventions(null).equals(Conventions.PLAIN)) {
                 return bound;
             }
         } catch (SqlException e) {
@@ -85,7 +102,10 @@ final class Context {
                 throw e;
             }
         }
-        return binder.apply(new Context(environment, declared, highestParameter, databases));
+        int known = readTwice.size();
+        T bound = attempt.get();
+        // An attempt that failed has not seen the whole statement.
+        return readTwice.size() == known ? bound : attempt.get();
     }
 
     Catalog catalog() {

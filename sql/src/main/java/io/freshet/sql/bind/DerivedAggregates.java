@@ -115,9 +115,32 @@ final class DerivedAggregates {
                 ratio(
                         call("-", times(sum(y), spread(n, x, x)), times(sum(x), spread(n, x, y))),
                         times(n, spread(n, x, x)));
-            case "regr_r2" -> call("coalesce", determination(n, x, y), ratio(spread(n, x, x), spread(n, x, x)));
-            default -> call("*", call("sqrt", determination(n, x, y)), call("sign", spread(n, x, y)));
+            case "regr_r2" ->
+                ifConstant(
+                        n,
+                        x,
+                        Exprs.nullOf(SqlType.FLOAT8),
+                        ifConstant(n, y, real(Exprs.int4(1)), determination(n, x, y)));
+            default ->
+                ifConstant(
+                        n,
+                        x,
+                        Exprs.nullOf(SqlType.FLOAT8),
+                        ifConstant(
+                                n,
+                                y,
+                                Exprs.nullOf(SqlType.FLOAT8),
+                                call("*", call("sqrt", determination(n, x, y)), call("sign", spread(n, x, y)))));
         };
+    }
+
+    /** A variable that is the same in every row decides the result, even if the other one is infinite or NaN. */
+    private Expr ifConstant(Expr n, Expr variable, Expr result, Expr otherwise) {
+        return Conditions.choose(
+                resolver.operator("=", spread(n, variable, variable), Exprs.int4(0)),
+                result,
+                otherwise,
+                SqlType.FLOAT8);
     }
 
     private Expr determination(Expr n, Expr x, Expr y) {

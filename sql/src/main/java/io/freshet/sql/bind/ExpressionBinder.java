@@ -52,7 +52,7 @@ final class ExpressionBinder {
     /** NOT, AND and OR keep the shape that they were written in, so that their parts can match a GROUP BY. */
     Expr bind(Expression expression) {
         Expr bound = translate(expression);
-        scope.level().unwritten.addAll(Unwritten.partsOf(expression, bound));
+        scope.level().unwritten.note(expression, bound);
         return bound;
     }
 
@@ -69,7 +69,7 @@ final class ExpressionBinder {
                 new Expr.And(guards().junction(conditions(terms, "AND"), Exprs::isFalse));
             case Expression.Or(List<Expression> terms) ->
                 new Expr.Or(guards().junction(conditions(terms, "OR"), Exprs::isTrue));
-            case Expression.Not(Expression operand) -> new Expr.Not(condition(operand, "NOT"));
+            case Expression.Not not -> new Expr.Not(condition(not.operand(), "NOT"));
             case Expression.IsNull(Expression operand, boolean negated) -> comparisons.isNull(row(operand), negated);
             case Expression.IsTruth test -> isTruth(test);
             case Expression.IsDistinct(Expression left, Expression right) ->

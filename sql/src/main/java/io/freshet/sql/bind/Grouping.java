@@ -17,8 +17,10 @@ import io.freshet.sql.rel.Subquery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +40,13 @@ final class Grouping {
     private final UnaryOperator<Expr> asKey;
     private final List<Set<Expr>> sets = new ArrayList<>();
     private final Map<Expr, Column> keys = new LinkedHashMap<>();
+
+    /** Each way in which a key is written, with {@link Unwritten}'s marks. */
+    private final Set<Expr> spellings = new HashSet<>();
+
+    /** With several sets, the keys that are computed, by their {@link Simplified} forms. */
+    private final Map<Expr, Column> simplifiedKeys = new HashMap<>();
+
     private final Map<Column, Expr> rewrittenSubqueries = new HashMap<>();
 
     Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct, UnaryOperator<Expr> asKey) {
@@ -49,6 +58,17 @@ final class Grouping {
             set.forEach(key -> keys.computeIfAbsent(key, this::columnFor));
             if (!distinct || !sets.contains(new HashSet<>(set))) {
                 sets.add(new LinkedHashSet<>(set));
+            }
+        }
+        for (Expr key : written.stream()
+                .flatMap(List::stream)
+                .filter(Collections.<Expr>newSetFromMap(new IdentityHashMap<>())::add)
+                .toList()) {
+            Expr spelling = Unwritten.bare(level.unwritten.marked(key));
+            spellings.add(spelling);
+            Expr simple = sets.size() > 1 ? Simplified.of(spelling) : key;
+            if (sets.size() > 1 && !simple.children().isEmpty()) {
+                simplifiedKeys.putIfAbsent(simple, columnOf(key));
             }
         }
         if (!level.groupings.keySet().stream().flatMap(List::stream).map(asKey).allMatch(keys::containsKey)) {
@@ -64,14 +84,65 @@ final class Grouping {
 
     /** An expression over the input, as one over the groups. */
     Expr rewrite(Expr expression) {
-        Column key = keys.get(expression);
-        if (key != null && !(sets.size() > 1 && level.unwritten.contains(expression))) {
+        return afterSimplifying(asWritten(expression));
+    }
+
+    /** PostgreSQL tests a condition on keys that every set has before it groups. */
+    Expr rewriteHaving(Expr having) {
+        if (simplifiedKeys.isEmpty()) {
+            return rewrite(having);
+        }
+        return Exprs.and(Lists.map(Exprs.conjuncts(having), conjunct -> {
+            Expr test = asWritten(conjunct);
+            boolean early = !Exprs.anyMatch(
+                    test, part -> part instanceof Column && !sets.stream().allMatch(set -> set.contains(part)));
+            return early ? Unwritten.plain(test) : afterSimplifying(test);
+        }));
+    }
+
+    /** With each part that is written as a key replaced. It still has its marks. */
+    private Expr asWritten(Expr expression) {
+        // Guarding a subquery copies the expression around it, which then can't be marked.
+        return withKeys(level.unwritten.marked(expression), isStored() || context.subqueries.occurIn(expression));
+    }
+
+    /** Earlier releases took a key however it was written, and their views must still be planned. */
+    private boolean isStored() {
+        return context.references != null;
+    }
+
+    /** @param lenient whether a key that is written in another way will do, where the query would otherwise be refused */
+    private Expr withKeys(Expr marked, boolean lenient) {
+        Expr plain = Unwritten.plain(marked);
+        Column key = keys.get(plain);
+        if (key != null
+                && (plain instanceof Column || spellings.contains(marked) || (lenient && !readsOnlyKeys(plain)))) {
             return key;
         }
-        if (expression instanceof Column column) {
+        if (marked instanceof Column column) {
             return column(column);
         }
-        return expression.mapChildren(child -> child instanceof Expr.Literal ? child : rewrite(child));
+        UnaryOperator<Expr> inside = part -> part.mapChildren(
+                child -> Unwritten.bare(child) instanceof Expr.Literal ? child : withKeys(child, lenient));
+        return Unwritten.isMarked(marked) ? marked.mapChildren(inside) : inside.apply(marked);
+    }
+
+    private boolean readsOnlyKeys(Expr expression) {
+        return !Exprs.anyMatch(expression, part -> part instanceof Column && !keys.containsKey(part));
+    }
+
+    private Expr afterSimplifying(Expr marked) {
+        if (simplifiedKeys.isEmpty()) {
+            return Unwritten.plain(marked);
+        }
+        Expr simple = Simplified.of(marked);
+        Expr matched = Unwritten.plain(withSimplifiedKeys(simple));
+        return matched.equals(Unwritten.plain(simple)) ? Unwritten.plain(marked) : matched;
+    }
+
+    private Expr withSimplifiedKeys(Expr simple) {
+        Column key = simplifiedKeys.get(simple);
+        return key != null ? key : Unwritten.bare(simple).mapChildren(this::withSimplifiedKeys);
     }
 
     private Expr column(Column column) {
@@ -85,9 +156,13 @@ final class Grouping {
         if (rewritten == null) {
             BitSet free = subquery.rows().free();
             level.inputs().stream().filter(input -> free.get(input.index())).forEach(this::requireGrouped);
-            Expr value = rewrite(subquery.value(), subquery.rows().columnSet());
+            BitSet own = subquery.rows().columnSet();
+            // Within a subquery only a column is a key. The value of any other kind holds the left side of IN or ANY.
+            Expr value = subquery.kind() == Subquery.Kind.SCALAR && !(isStored() && !readsOnlyKeys(subquery.value()))
+                    ? Exprs.replaceColumns(subquery.value(), part -> own.get(part.index()) ? part : column(part))
+                    : rewrite(subquery.value(), own);
             rewritten = context.subqueries.placeholder(
-                    new Subquery(subquery.kind(), subquery.rows(), value, rewrite(subquery.guard(), new BitSet())));
+                    new Subquery(subquery.kind(), subquery.rows(), value, rewriteMadeUp(subquery.guard())));
             rewrittenSubqueries.put(column, rewritten);
         }
         return rewritten;
@@ -98,7 +173,12 @@ final class Grouping {
         if (ColumnIds.uses(value, own) || value instanceof Expr.Literal) {
             return value.mapChildren(child -> rewrite(child, own));
         }
-        return rewrite(value);
+        return rewriteMadeUp(value);
+    }
+
+    /** What the binder has put together may have lost its marks. */
+    private Expr rewriteMadeUp(Expr expression) {
+        return afterSimplifying(withKeys(level.unwritten.marked(expression), true));
     }
 
     /** A column that isn't grouped by may still be used if its table's whole primary key is. */

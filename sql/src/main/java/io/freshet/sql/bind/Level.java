@@ -7,13 +7,10 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -36,8 +33,7 @@ final class Level {
     /** How many aggregate calls have been filed here, equal ones included. */
     int aggregateCalls;
 
-    /** The parts of expressions that the query doesn't say, such as each equality of an IN. No key of a grouping set stands for one. */
-    final Set<Expr> unwritten = Collections.newSetFromMap(new IdentityHashMap<>());
+    final Unwritten unwritten = new Unwritten();
 
     /** Whether the condition of a FULL JOIN is being bound, where no subquery may come to depend on both sides. */
     boolean inFullJoin;

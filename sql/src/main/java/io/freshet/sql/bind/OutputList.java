@@ -113,7 +113,8 @@ final class OutputList {
         boolean merged = namesInput(key) && value instanceof Expr.Coalesce;
         return !hasStars && (constant || merged)
                 ? written.indexOf(key)
-                : Field.values(fields).indexOf(value);
+                : Lists.map(Field.values(fields), scope.level().unwritten::marked)
+                        .indexOf(scope.level().unwritten.marked(value));
     }
 
     private Expr ownExpression(Expr value, Map<Expr, Integer> copies) {

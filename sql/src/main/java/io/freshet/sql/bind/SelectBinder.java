@@ -75,7 +75,7 @@ final class SelectBinder {
         fields = Lists.map(fields, field -> field.with(regroup.apply(field.value())));
         order = Lists.map(order, sort -> sort.map(regroup));
         distinctOn = Lists.map(distinctOn, regroup);
-        having = regroup.apply(having);
+        having = grouping == null ? having : grouping.rewriteHaving(having);
         Windows.Computation windows = level.windows.rewrite(regroup);
 
         List<Expr> results =

@@ -7,6 +7,7 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
 import io.freshet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,6 +75,14 @@ final class RankLimits {
             case Step.TopK top
             when column.equals(top.number()) && top.offset() == 0 ->
                 top.input().topK(top.partition(), top.order(), 0, Math.min(top.limit(), most), column);
+            case Step.TopK top
+            when top.number() == null
+                    && top.order().isEmpty()
+                    && top.offset() == 0
+                    && top.limit() == Plan.TopK.NO_LIMIT -> {
+                Rel limited = limit(top.input(), column, most);
+                yield limited == null ? null : limited.fenced();
+            }
             case Step.Window window
             when rel.addedColumns().contains(column)
                     && window.calls().stream().allMatch(WindowCall.Rank.class::isInstance) -> {

@@ -6,7 +6,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.TypeKind;
+import io.freshet.expr.function.Conversions;
 import io.freshet.plan.AggregateCall;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.JoinKind;
@@ -116,7 +116,8 @@ public final class Rel {
         return switch (value) {
             case Column column -> !notNull.get(column.index());
             case Expr.Literal literal -> literal.value().isNull();
-            case Expr.Cast cast -> cast.operand().type().kind() == TypeKind.JSONB || mayBeNull(cast.operand());
+            case Expr.Cast cast ->
+                Conversions.mayGiveNull(cast.operand().type(), cast.type()) || mayBeNull(cast.operand());
             case Expr.Coalesce coalesce -> coalesce.operands().stream().allMatch(this::mayBeNull);
             case Expr.Compare _, Expr.And _, Expr.Or _, Expr.Not _ ->
                 value.children().stream().anyMatch(this::mayBeNull);
@@ -164,6 +165,21 @@ public final class Rel {
     /** The groups, with the keys and then the calls under the given columns. */
     public Rel aggregate(List<? extends Expr> keys, List<AggregateCall> calls, List<Column> as) {
         return of(new Step.Aggregate(this, List.copyOf(keys), calls), as);
+    }
+
+    /** Whether its conditions or joins would be mixed with those of a query that reads it. */
+    public boolean needsFence() {
+        return switch (step) {
+            case Step.Project project -> project.input().needsFence();
+            case Step.Filter _ -> true;
+            case Step.Join join -> join.kind() == JoinKind.INNER;
+            default -> false;
+        };
+    }
+
+    /** The same rows, such that a reader can fail only on those. As with OFFSET 0, that takes a top-k that cuts nothing. */
+    public Rel fenced() {
+        return needsFence() ? topK(List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, null) : this;
     }
 
     public Rel distinct() {

@@ -58,7 +58,7 @@ final class ExpressionParser {
 
     private Expression prefixed() {
         if (in.accept("not")) {
-            return new Not(tighterThan(Precedence.NOT));
+            return new Not(tighterThan(Precedence.NOT), false);
         }
         Precedence precedence = upcoming();
         if (precedence != Precedence.ADDITION && precedence != Precedence.OTHER) {
@@ -167,11 +167,11 @@ final class ExpressionParser {
         } else {
             throw in.syntaxError();
         }
-        return negated ? new Not(test) : test;
+        return negated ? new Not(test, true) : test;
     }
 
     private Expression negatedMembership(Expression left) {
-        return in.sees("between") || in.sees("in") ? new Not(membership(left, "")) : membership(left, "!");
+        return in.sees("between") || in.sees("in") ? new Not(membership(left, ""), true) : membership(left, "!");
     }
 
     private Expression membership(Expression left, String negation) {

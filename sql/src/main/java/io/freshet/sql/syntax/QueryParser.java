@@ -71,8 +71,9 @@ final class QueryParser {
         String name = in.name();
         List<String> columns = in.optionalNames();
         in.expect("as");
-        boolean materialized = in.accept("materialized");
-        in.accept("not", "materialized");
+        Query.Materialized materialized = in.accept("materialized")
+                ? Query.Materialized.ALWAYS
+                : in.accept("not", "materialized") ? Query.Materialized.NEVER : Query.Materialized.IF_READ_TWICE;
         if (in.sees("(", "insert") || in.sees("(", "update") || in.sees("(", "delete")) {
             throw SqlException.unsupported("a data-modifying statement in WITH");
         }

@@ -1,0 +1,78 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Lists;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Simplifies as PostgreSQL's planner does. It then looks for the keys of grouping sets a second time, so {@code NOT a >= 2}
+ * is NULL wherever the key {@code a < 2} is. The expressions have {@link Unwritten}'s marks.
+ */
+final class Simplified {
+    private Simplified() {}
+
+    static Expr of(Expr expression) {
+        return Exprs.transform(expression, Simplified::node);
+    }
+
+    private static Expr node(Expr node) {
+        return switch (node) {
+            case Expr.Call _ when Unwritten.bare(node) instanceof Expr.Literal constant -> constant;
+            case Expr.Not(Expr operand) -> negation(Unwritten.bare(operand));
+            case Expr.And(List<Expr> operands) -> operands.contains(Exprs.FALSE) ? Exprs.FALSE : Exprs.and(operands);
+            case Expr.Or(List<Expr> operands) -> operands.contains(Exprs.TRUE) ? Exprs.TRUE : Exprs.or(operands);
+            case Expr.Compare compare -> withoutTruthValue(compare);
+            case Expr.Case choice -> withoutDecidedBranches(choice);
+            default -> node;
+        };
+    }
+
+    private static Expr negation(Expr test) {
+        return switch (test) {
+            case Expr.Call _ when Unwritten.isMarked(test) -> Unwritten.mark(negation(Unwritten.bare(test)));
+            case Expr.Not(Expr operand) -> Unwritten.bare(operand);
+            case Expr.IsNull _ -> new Expr.Not(Unwritten.mark(test));
+            case Expr.And(List<Expr> operands) -> Exprs.or(Lists.map(operands, Simplified::negation));
+            case Expr.Or(List<Expr> operands) -> Exprs.and(Lists.map(operands, Simplified::negation));
+            default -> Evaluator.foldNode(Exprs.not(test));
+        };
+    }
+
+    /** {@code a = true} is {@code a}, and so on. */
+    private static Expr withoutTruthValue(Expr.Compare compare) {
+        boolean equal = compare.operator() == Comparison.EQUAL;
+        boolean onLeft = isTruthValue(compare.left());
+        Expr constant = onLeft ? compare.left() : compare.right();
+        Expr test = onLeft ? compare.right() : compare.left();
+        if (!isTruthValue(constant) || !(equal || compare.operator() == Comparison.NOT_EQUAL)) {
+            return compare;
+        }
+        return constant.equals(Exprs.TRUE) == equal ? test : negation(test);
+    }
+
+    private static boolean isTruthValue(Expr value) {
+        return value.equals(Exprs.TRUE) || value.equals(Exprs.FALSE);
+    }
+
+    private static Expr withoutDecidedBranches(Expr.Case choice) {
+        List<Expr.When> open = new ArrayList<>();
+        Expr otherwise = choice.otherwise();
+        for (Expr.When branch : choice.branches()) {
+            if (branch.condition().equals(Exprs.TRUE)) {
+                otherwise = branch.result();
+                break;
+            }
+            if (!branch.condition().equals(Exprs.FALSE) && !branch.condition().equals(Conditions.UNKNOWN)) {
+                open.add(branch);
+            }
+        }
+        return open.isEmpty() && otherwise.type().equals(choice.type())
+                ? otherwise
+                : open.isEmpty() ? choice : new Expr.Case(List.copyOf(open), otherwise, choice.type());
+    }
+}
