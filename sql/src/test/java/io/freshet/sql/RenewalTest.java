@@ -16,9 +16,12 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which of an earlier build's views are made again, and how. */
 class RenewalTest {
@@ -53,6 +56,15 @@ class RenewalTest {
                         .replacements()
                         .draftOf(old))
                 .isPresent();
+    }
+
+    @Test
+    void aStoredViewMayWriteItsKeyInAnotherWay() {
+        String loose = "SELECT id + (1 + 1) FROM s.t GROUP BY id + 2";
+        ViewDef old = store(loose, "SELECT id + 2 FROM s.t GROUP BY id + 2");
+
+        assertThatThrownBy(() -> view(loose)).hasMessageContaining("must appear in the GROUP BY");
+        assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
     }
 
     @Test
@@ -103,6 +115,60 @@ class RenewalTest {
 
         assertThat(catalog.view("made").orElseThrow().isShownAt(MOMENT)).isFalse();
         assertThat(catalog.replacements().drafts()).singleElement().matches(draft -> !draft.isShownAt(MOMENT));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a, b    | b, a       | SELECT * FROM %s                                   | SELECT a, b FROM %s
+            a, b    | a, id, b   | SELECT * FROM %s                                   | SELECT a, b FROM %s
+            id, a   | id, b, a   | SELECT sum(y) FROM %s q (x, y)                     | SELECT sum(a) FROM %s
+            a, b    | b, a       | SELECT x - y AS z FROM %s q (x, y)                 | SELECT a - b FROM %s
+            a       | a, id      | SELECT count(*) FROM (SELECT DISTINCT * FROM %s) q | SELECT count(*) FROM (SELECT DISTINCT a FROM %s) q
+            a, b    | id, b, a   | SELECT a FROM (SELECT a, b FROM %s) q WHERE a > 0  | SELECT a FROM (SELECT a, b FROM %s) q WHERE a > 0
+            a, b    | a, b       | SELECT y, x FROM %s q (x, y)                       | SELECT b, a FROM %s
+            """)
+    void aViewOverOneThatWasReplacedKeepsItsColumns(String before, String after, String query, String meaning) {
+        ViewDef renewed =
+                renew(overReplaced(before, after, query)).orElseThrow().view();
+
+        assertThat(renewed.plan()).isEqualTo(view(meaning.formatted("input")).plan());
+    }
+
+    @Test
+    void aViewFailsIfItsPlanDoesNotTellWhichColumnsItTook() {
+        ViewDef old = overReplaced("a, b", "b, a", "SELECT sum(x - y) FROM %s q (x, y)");
+
+        assertThat(renew(old).orElseThrow().view().failure()).contains("not clear which columns");
+    }
+
+    /** A view as release 0.1.0 left it when its input had been replaced. */
+    private ViewDef overReplaced(String before, String after, String query) {
+        String input = "CREATE OR REPLACE MATERIALIZED VIEW input AS SELECT %s FROM s.u";
+        catalog = catalog.apply(bind(catalog, "CREATE TABLE s.u (id int PRIMARY KEY, a int, b int)"));
+        catalog = catalog.apply(bind(catalog, input.formatted(before)));
+        catalog = catalog.apply(List.of(new CatalogChange.CreateView(view(query.formatted("input")))));
+        catalog = catalog.apply(bind(catalog, input.formatted(after) + " WHERE id > 0"));
+        List<ViewDef> drafts = List.copyOf(catalog.replacements().drafts());
+        List<Long> both = drafts.stream().map(ViewDef::id).toList();
+        catalog = catalog.apply(List.of(
+                new CatalogChange.CloseViews(both),
+                new CatalogChange.SwitchViews(
+                        1, Map.of(both.getFirst(), Frontier.EMPTY, both.getLast(), Frontier.EMPTY))));
+        ViewDef v = drafts.getLast();
+        return new ViewDef(
+                v.id(),
+                v.name(),
+                v.sql(),
+                v.columns(),
+                v.plan(),
+                v.sources(),
+                v.relation(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     /** Stores a query as release 0.1.0 did, with the plan that another has now. */

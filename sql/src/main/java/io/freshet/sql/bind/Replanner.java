@@ -8,6 +8,7 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Parsed;
@@ -17,6 +18,7 @@ import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -140,14 +142,7 @@ public final class Replanner {
 
     private ViewDef plan(ViewDef view) {
         try {
-            return Context.bind(
-                    new Environment(catalog, SystemObjects.NONE, newIds)
-                            .inZone(view.timeZone())
-                            .at(Objects.requireNonNullElse(view.writtenAt(), 0L)),
-                    List.of(),
-                    0,
-                    new Databases(catalog, References.enumsIn(view.meanings())),
-                    context -> bind(view, context));
+            return LostMeanings.choose(view, byEachReading(view));
         } catch (RuntimeException e) {
             // Whatever is wrong with one view must not stop its source.
             String reason = "materialized view " + view.name() + " " + trouble + ": "
@@ -158,8 +153,29 @@ public final class Replanner {
         }
     }
 
-    private ViewDef bind(ViewDef view, Context context) {
-        References references = new References(context, view.meanings(), this::nextOf);
+    /** Fails only if no reading of its names will do. */
+    private List<ViewDef> byEachReading(ViewDef view) {
+        Environment environment = new Environment(catalog, SystemObjects.NONE, newIds)
+                .inZone(view.timeZone())
+                .at(Objects.requireNonNullElse(view.writtenAt(), 0L));
+        List<ViewDef> bound = new ArrayList<>();
+        List<SqlException> refusals = new ArrayList<>();
+        for (List<Reference> meanings : LostMeanings.readings(view)) {
+            try {
+                Databases databases = new Databases(catalog, References.enumsIn(meanings));
+                bound.add(Context.bind(environment, List.of(), 0, databases, context -> bind(view, meanings, context)));
+            } catch (SqlException e) {
+                refusals.add(e);
+            }
+        }
+        if (bound.isEmpty()) {
+            throw refusals.getFirst();
+        }
+        return bound;
+    }
+
+    private ViewDef bind(ViewDef view, List<Reference> meanings, Context context) {
+        References references = new References(context, meanings, this::nextOf);
         context.references = references;
         Statement.CreateView create = new Statement.CreateView(
                 new Name(null, view.name()),
