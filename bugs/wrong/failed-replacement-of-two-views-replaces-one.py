@@ -36,7 +36,9 @@ def trial(n, meanwhile):
     commit = threading.Thread(target=lambda: answer.append(attempt(db, "COMMIT")))
     commit.start()
     if meanwhile:
-        while commit.is_alive() and not attempt(other, f"SELECT replacement FROM freshet.views WHERE name = '{x}'")[0][0]:
+        while (
+            commit.is_alive() and not attempt(other, f"SELECT replacement FROM freshet.views WHERE name = '{x}'")[0][0]
+        ):
             pass
         other.execute(meanwhile.format(x=x))
     commit.join()

@@ -28,7 +28,9 @@ old = os.environ.get("RELEASE_LAUNCHER")
 if not old:
     subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 1a5ff21", shell=True, check=True)
     old = f"{SCRATCH}/old/freshet"
-cluster = Cluster("--sources", "a", "--workers", "2", "--set", "consensus.checkpoint_bytes=4096", launcher=old, memory_mb=4000)
+cluster = Cluster(
+    "--sources", "a", "--workers", "2", "--set", "consensus.checkpoint_bytes=4096", launcher=old, memory_mb=4000
+)
 db = cluster.connect()
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY, region text, amount int, tax int)")
 db.execute("INSERT INTO a.t VALUES (1, 'n', 10, 1), (2, 's', 20, 2), (3, 's', 30, 3)")
