@@ -26,6 +26,12 @@ public interface ReplicatedGroup<R> {
     /** The largest command. Split bigger work into commands of a few megabytes. */
     int MAX_COMMAND_BYTES = 64 << 20;
 
+    /** The folder of a member's files, within its node's. */
+    String FOLDER = "raft";
+
+    /** The name of the protocol in which members greet each other, vote and replicate. */
+    String PEERS_PROTOCOL = "consensus";
+
     /** How far a group can tell that it has forgotten nothing. */
     enum Memory {
         /** Most members have run throughout. */
@@ -37,7 +43,7 @@ public interface ReplicatedGroup<R> {
     }
 
     /**
-     * Joins the group of voters that the cluster file puts this node in. Its files go in the folder {@code raft}. The
+     * Joins the group of voters that the cluster file puts this node in. Its files go in {@link #FOLDER}. The
      * member recovers in the background, and takes no part until it is sure that its disk has forgotten nothing.
      */
     static <R> ReplicatedGroup<R> start(Env env, StateMachine<R> machine) {

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -104,15 +105,25 @@ public abstract class ForwardingEnv implements Env {
 
     /** The same loop, with each protocol under the {@link Protocol#instance} that the function names for it. */
     public static Env withInstances(Env loop, Function<Protocol<?, ?>, String> instance) {
+        return withInstances(loop, _ -> true, instance);
+    }
+
+    /** The same for only some of the protocols. */
+    public static Env withInstances(
+            Env loop, Predicate<Protocol<?, ?>> which, Function<Protocol<?, ?>, String> instance) {
         Network network = new Network() {
             @Override
             public <Q, R> Service serve(Protocol<Q, R> protocol, Acceptor<Q, R> acceptor) {
-                return loop.network().serve(protocol.instance(instance.apply(protocol)), acceptor);
+                return loop.network().serve(renamed(protocol), acceptor);
             }
 
             @Override
             public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
-                return loop.network().connect(node, protocol.instance(instance.apply(protocol)), listener);
+                return loop.network().connect(node, renamed(protocol), listener);
+            }
+
+            private <Q, R> Protocol<Q, R> renamed(Protocol<Q, R> protocol) {
+                return which.test(protocol) ? protocol.instance(instance.apply(protocol)) : protocol;
             }
         };
         return new ForwardingEnv(loop) {

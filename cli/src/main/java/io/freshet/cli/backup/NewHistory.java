@@ -9,15 +9,19 @@ import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.Placer;
+import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.Operation;
@@ -32,8 +36,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
 public final class NewHistory {
@@ -41,37 +49,82 @@ public final class NewHistory {
     private final ClusterConfig original;
     private final Manifest manifest;
 
+    /** Makes the cluster of this file, and loads the backup into it. */
+    private interface Filling {
+        void fill(ClusterConfig config) throws IOException;
+    }
+
     public NewHistory(Path from) throws IOException {
         backup = WholeBackup.open(from);
         original = backup.config();
         manifest = backup.manifest();
     }
 
-    /** The layout of the cluster that the backup was taken from. */
+    /** The layout of the cluster that the backup was taken from, on this machine. */
     public Layout layout() {
         return Layout.of(original);
     }
 
-    /**
-     * Makes the cluster in a new folder, and leaves it running. If that fails, no folder is left. If it is interrupted, the
-     * folder stays marked as unfinished: no client has got in, nothing starts it, and the same command begins it afresh.
-     */
+    /** Its numbers of nodes, on other machines. */
+    public Blueprint layoutOn(List<Blueprint.Pool> machines, @Nullable Integer port) {
+        Blueprint old = Placer.layoutOf(original);
+        return new Blueprint(
+                machines,
+                original.sources(),
+                old.replicas(),
+                old.shards(),
+                old.workers(),
+                old.gateways(),
+                Objects.requireNonNullElse(port, old.port()));
+    }
+
+    /** Makes the cluster in a new folder of this machine, and leaves it running. */
     public LocalCluster start(Path dir, Layout layout) throws IOException {
+        build(dir, configOf(layout.nodes()), config -> fillHere(LocalCluster.create(dir, config)));
+        LocalCluster cluster = LocalCluster.open(dir);
+        cluster.up();
+        return cluster;
+    }
+
+    /** Writes the cluster's file in a new folder, and fills the cluster once its machines' agents have started it. Its gateways join last. */
+    public LocalCluster start(Path dir, Blueprint layout, Consumer<String> progress) throws IOException {
+        List<NodeSpec> nodes = Placer.found(layout, List.of()).stream()
+                .filter(node -> node.role() != Role.GATEWAY)
+                .toList();
+        build(dir, configOf(nodes).withLayout(layout), config -> {
+            ClusterFolder.create(dir).found(config);
+            fillElsewhere(LocalCluster.open(dir), progress);
+        });
+        try (Steering steering = new Steering(LocalCluster.open(dir), progress)) {
+            steering.apply(layout);
+        }
+        LocalCluster cluster = LocalCluster.open(dir);
+        cluster.folder().saveUrl(cluster.config());
+        return cluster;
+    }
+
+    private ClusterConfig configOf(List<NodeSpec> nodes) {
+        ClusterConfig fresh = ClusterConfig.of(nodes);
+        return new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes())
+                .withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase());
+    }
+
+    /**
+     * If this fails, no folder is left. If it is interrupted, the folder stays marked as unfinished: no client has got in,
+     * nothing starts it, and the same command begins it afresh.
+     */
+    private void build(Path dir, ClusterConfig config, Filling filling) throws IOException {
         require(
                 !Files.exists(dir) || isEmpty(dir) || Files.exists(new ClusterFolder(dir).unfinishedMark()),
                 dir + " exists already, and a new history needs a new folder");
         backup.verifyRows();
-        ClusterConfig fresh = ClusterConfig.of(layout.nodes());
-        ClusterConfig config = new ClusterConfig(
-                        fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes())
-                .withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase());
         ClusterFolder folder = ClusterFolder.create(dir);
         try (FileChannel mark = FileChannel.open(folder.unfinishedMark(), CREATE, WRITE)) {
             require(mark.tryLock() != null, "another restore is running in " + dir);
             Durably.syncWithName(folder.unfinishedMark());
             clear(folder);
             try {
-                fill(LocalCluster.create(dir, config));
+                filling.fill(config);
             } catch (IOException | RuntimeException e) {
                 clear(folder);
                 FileTrees.delete(dir);
@@ -79,23 +132,40 @@ public final class NewHistory {
             }
             Durably.delete(folder.unfinishedMark());
         }
-        LocalCluster cluster = LocalCluster.open(dir);
-        cluster.up();
-        return cluster;
     }
 
-    private void fill(LocalCluster cluster) throws IOException {
-        Thread stop = new Thread(() -> cluster.processes()
-                .kill(cluster.config().nodes().stream().map(NodeSpec::name).toList()));
+    private void fillHere(LocalCluster cluster) throws IOException {
+        Thread stop = new Thread(() -> cluster.processes().kill(namesOf(cluster)));
         Runtime.getRuntime().addShutdownHook(stop);
-        try (Admin admin = new Admin(cluster.config())) {
+        try {
             cluster.upWithoutGateways();
+            load(cluster.config());
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(stop);
+        }
+    }
+
+    private void fillElsewhere(LocalCluster cluster, Consumer<String> progress) throws IOException {
+        progress.accept("Copy " + cluster.folder().configFile()
+                + " to an empty folder on each machine, and run freshet agent there.");
+        try (Steering steering = new Steering(cluster, progress)) {
+            steering.awaitReady(namesOf(cluster), Map.of());
+        }
+        cluster.awaitServing();
+        progress.accept("Loading the backup");
+        load(cluster.config());
+    }
+
+    private static List<String> namesOf(LocalCluster cluster) {
+        return cluster.config().nodes().stream().map(NodeSpec::name).toList();
+    }
+
+    private void load(ClusterConfig config) throws IOException {
+        try (Admin admin = new Admin(config)) {
             for (String source : original.sources()) {
                 load(admin.env(), source);
             }
-            admin.controller().changeCatalog(definitions(cluster.config())).join();
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(stop);
+            admin.controller().changeCatalog(definitions(config)).join();
         }
     }
 

@@ -3,6 +3,7 @@ package io.freshet.cli.backup;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.Durably;
@@ -13,32 +14,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Puts a cluster's view stores back as they were in a backup. Readers wait until the views have caught up again. */
 public final class StoreRestore {
     private StoreRestore() {}
 
-    /** The cluster may be running or stopped, and is left so. Nothing changes until every copy has been verified. */
-    public static void run(LocalCluster cluster, Path from) throws IOException {
+    /**
+     * If their folders are in the cluster's, it may be running or stopped, and is left so. Nothing changes until every copy
+     * has been verified. Otherwise its controller must be running, and every shard begins empty.
+     */
+    public static void run(LocalCluster cluster, Path from, Consumer<String> progress) throws IOException {
         WholeBackup backup = WholeBackup.open(from);
         require(
                 backup.config().secret().equals(cluster.config().secret()),
                 from + " is a backup of another cluster, so it can only start a new one, with --new-history");
-        try (FileChannel _ = cluster.folder().lockForAgent().channel()) {
-            restore(cluster, backup);
+        if (areHere(cluster)) {
+            try (FileChannel _ = cluster.folder().lockForAgent().channel()) {
+                switchFolders(cluster, backup);
+            }
+        } else {
+            try (Steering steering = new Steering(cluster, progress)) {
+                steering.emptyStores();
+            }
         }
     }
 
-    private static void restore(LocalCluster cluster, WholeBackup backup) throws IOException {
+    private static void switchFolders(LocalCluster cluster, WholeBackup backup) throws IOException {
         ClusterConfig config = cluster.config();
-        List<Integer> shards = config.shardMap().shards();
         require(
-                backup.config().shardMap().shards().containsAll(shards),
+                backup.config()
+                        .shardMap()
+                        .shards()
+                        .containsAll(config.shardMap().shards()),
                 "the cluster has a shard that joined after the backup");
-        List<String> voters = shards.stream()
-                .flatMap(shard -> config.storeVoters(shard).stream())
-                .toList();
-        requireHere(cluster, voters);
+        List<String> voters = votersOf(config);
         boolean wasRunning = cluster.isRunning();
         long restore = new SecureRandom().nextLong();
         cluster.replaceFolders(voters, (voter, folder) -> {
@@ -52,16 +62,20 @@ public final class StoreRestore {
         }
     }
 
-    /** Folders that are elsewhere, or under a node that something else has started, can't be switched from here. */
-    private static void requireHere(LocalCluster cluster, List<String> voters) {
+    /** Folders that are elsewhere, or under a node that an agent or something else has started, can't be switched from here. */
+    private static boolean areHere(LocalCluster cluster) throws IOException {
+        List<String> voters = votersOf(cluster.config());
         try (Admin admin = new Admin(cluster.config())) {
-            require(
-                    cluster.holds(voters)
-                            && admin.reports(voters).keySet().stream()
-                                    .allMatch(voter ->
-                                            cluster.processes().find(voter).isPresent()),
-                    "the view stores don't all run from this folder: to have a shard's views computed again, stop its"
-                            + " three voters and start them on empty folders");
+            return cluster.holds(voters)
+                    && !cluster.folder().hasAgent()
+                    && admin.reports(voters).keySet().stream()
+                            .allMatch(voter -> cluster.processes().find(voter).isPresent());
         }
+    }
+
+    private static List<String> votersOf(ClusterConfig config) {
+        return config.shardMap().shards().stream()
+                .flatMap(shard -> config.storeVoters(shard).stream())
+                .toList();
     }
 }

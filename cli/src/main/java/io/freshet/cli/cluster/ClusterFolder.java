@@ -6,9 +6,11 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.machines.LayoutDrift;
 import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.Durably;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -85,15 +87,45 @@ public record ClusterFolder(Path root) {
 
     /** Keeps agents out of the folder, until the lock's channel is closed. */
     public FileLock lockForAgent() throws IOException {
+        return tryLockForAgent()
+                .orElseThrow(() -> new CommandException(
+                        "an agent is running in " + root + ": stop that first, and its nodes stop with it"));
+    }
+
+    public boolean hasAgent() throws IOException {
+        Optional<FileLock> lock = tryLockForAgent();
+        if (lock.isPresent()) {
+            lock.get().channel().close();
+        }
+        return lock.isEmpty();
+    }
+
+    private Optional<FileLock> tryLockForAgent() throws IOException {
         Path file = Durably.createFolder(root.resolve("run")).resolve("agent.lock");
         FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock lock = channel.tryLock();
         if (lock == null) {
             channel.close();
-            throw new CommandException(
-                    "an agent is running in " + root + ": stop that first, and its nodes stop with it");
         }
-        return lock;
+        return Optional.ofNullable(lock);
+    }
+
+    /**
+     * Keeps a new history's file from being run on the folders of the old cluster, or of an earlier attempt. The restore
+     * would add its rows to theirs.
+     */
+    public void claimForNewHistory(ClusterConfig config) throws IOException {
+        Path claim = root.resolve("history-" + config.get(ClusterSetting.HISTORY_BASE));
+        if (Files.exists(claim)) {
+            return;
+        }
+        for (NodeSpec node : config.nodes()) {
+            Path data = nodeFolder(node.name());
+            require(
+                    FileTrees.files(data).isEmpty(),
+                    data + " holds another cluster's data, and a new history needs empty folders: move it away");
+        }
+        Durably.writePrivately(claim, new byte[0]);
     }
 
     /** Saves a new cluster's file, unless the folder has anything of another cluster. */

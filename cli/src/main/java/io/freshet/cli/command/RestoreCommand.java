@@ -5,11 +5,14 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.cli.backup.NewHistory;
 import io.freshet.cli.backup.StoreRestore;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.runtime.config.Blueprint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -25,17 +28,24 @@ final class RestoreCommand extends ClusterCommand {
     @Option(
             names = "--new-history",
             description =
-                    "Take the sources back too, as a new cluster in a new folder D. Later commits are not in it, and old frontiers are refused.")
+                    "Take the sources back too, as a new cluster in a new folder D: on this machine, or on --machines. Later commits are not in it, and old frontiers are refused.")
     private boolean newHistory;
 
     @Option(names = "--port", paramLabel = "P", description = "The new cluster's port, if not the old one's.")
     private @Nullable Integer port;
 
+    @Mixin
+    private final MachineOptions machines = new MachineOptions();
+
     @Override
     void run() throws IOException {
+        List<Blueprint.Pool> pools = machines.pools();
+        require(machines.zoneCount() == 0 || !pools.isEmpty(), "--zones needs --machines");
         if (newHistory) {
             NewHistory history = new NewHistory(from);
-            LocalCluster cluster = history.start(dir, history.layout().choosing(null, null, port));
+            LocalCluster cluster = pools.isEmpty()
+                    ? history.start(dir, history.layout().choosing(null, null, port))
+                    : history.start(dir, history.layoutOn(pools, port), out()::println);
             out().println("The cluster is up, and its views are filling. Its URL is in "
                     + cluster.folder().urlFile());
         } else {
@@ -43,7 +53,8 @@ final class RestoreCommand extends ClusterCommand {
                     Files.exists(dir),
                     "there is no cluster in " + dir + ": to take the sources back too, add --new-history");
             require(port == null, "--port needs --new-history");
-            StoreRestore.run(cluster(), from);
+            require(pools.isEmpty(), "--machines needs --new-history");
+            StoreRestore.run(cluster(), from, out()::println);
             out().println("The view stores are restored. Each view answers again once it has caught up.");
         }
     }

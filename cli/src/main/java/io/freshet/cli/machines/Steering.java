@@ -133,6 +133,16 @@ public final class Steering implements AutoCloseable {
                 .map(view -> "the standby of " + view.name()));
     }
 
+    /** Has every voter of the view stores begin again on an empty folder, and returns when they have. */
+    public void emptyStores() throws IOException {
+        ClusterConfig config = refresh();
+        List<String> voters =
+                config.active(Role.STORE).stream().map(NodeSpec::name).toList();
+        Map<String, AdminClient.Report> earlier = admin.reports(voters);
+        commit(Membership.Change.restoringStoresAfter(config.membership()));
+        awaitReady(voters, earlier);
+    }
+
     /** Returns when these nodes have caught up. A node that still has the given pid has yet to restart. */
     public void awaitReady(List<String> names, Map<String, AdminClient.Report> earlier) {
         List<String> waiting = new ArrayList<>(names);

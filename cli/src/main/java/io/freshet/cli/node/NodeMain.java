@@ -7,6 +7,7 @@ import io.freshet.postgres.probe.PostgresProbes;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.NodeProcess;
 import io.freshet.source.ReplicaNode;
 import io.freshet.source.SourceVoterNode;
@@ -42,7 +43,7 @@ public final class NodeMain {
         }
         NodeProcess.start(ClusterConfig.load(clusterFile).checked(), name, folder, env -> {
                     env.onMembership(() -> endIfRemoved(env));
-                    return start(env);
+                    return start(env.self().role() == Role.STORE ? OrderedRestores.obey(env, folder) : env);
                 })
                 .awaitClose();
     }

@@ -49,7 +49,7 @@ class WholeBackupTest {
     void aWholeBackupReplacesEveryVoter() throws IOException {
         Files.writeString(backup.root().resolve("notes.txt"), "not ours");
 
-        StoreRestore.run(cluster, backup.root());
+        StoreRestore.run(cluster, backup.root(), _ -> {});
 
         assertThat(logs()).hasSize(6).containsOnly("monday");
     }
@@ -89,7 +89,7 @@ class WholeBackupTest {
         FileTrees.delete(backup.shardFolder(2));
         backup.finish(manifest(1));
 
-        StoreRestore.run(cluster, backup.root());
+        StoreRestore.run(cluster, backup.root(), _ -> {});
 
         assertThat(cluster.folder().nodeFolder("store-1-3").resolve("log")).hasContent("monday");
         assertThat(cluster.folder().nodeFolder("store-2-3").toFile().list()).containsExactly("restored");
@@ -99,7 +99,7 @@ class WholeBackupTest {
         assertThatThrownBy(
                         () -> {
                             WholeBackup.open(backup.root()).verifyRows();
-                            StoreRestore.run(cluster, backup.root());
+                            StoreRestore.run(cluster, backup.root(), _ -> {});
                         },
                         "with a bad %s",
                         damaged)

@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
@@ -13,7 +14,7 @@ import java.util.Set;
 /** A member's links to the others. Each sends on the links that it opened. Messages may be lost. */
 final class Peers {
     private static final Protocol<PeerMessage, PeerMessage> PROTOCOL =
-            Protocol.of("consensus", 1, PeerMessage.class, PeerMessage.class);
+            Protocol.of(ReplicatedGroup.PEERS_PROTOCOL, 1, PeerMessage.class, PeerMessage.class);
 
     // After a long cut TCP retries only rarely, and a new connection gets through sooner.
     private static final int STUCK_BEATS = 60;

@@ -10,6 +10,8 @@ import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,83 @@ class MachinesTest {
 
     @Test
     void formsGrowsShrinksAndRestartsWhileItServes() throws IOException, SQLException {
+        found(5);
+
+        aKilledNodeComesBack();
+        theFourthMachineJoinsWithItsOldFile();
+        commandsWorkOrRefuseInEveryFolder();
+        freshet("drain", "store-1-1", "worker-1", "shop-r1").succeeded();
+        assertServes();
+        assertThat(freshet("drain", "shop-2").failed()).contains("only all together");
+
+        Map<String, Long> before = pids();
+        freshet("restart").succeeded();
+        assertThat(pids())
+                .containsOnlyKeys(before.keySet())
+                .allSatisfy((node, pid) -> assertThat(pid).isNotEqualTo(before.get(node)));
+        assertThat(before).doesNotContainKeys("store-1-2", "worker-1", "shop-r1");
+        assertServes();
+
+        List<Long> running = List.copyOf(pids().values());
+        stopAgents();
+        assertThat(running).allMatch(pid -> ProcessHandle.of(pid).isEmpty());
+    }
+
+    @Test
+    void isRestoredFromItsBackup() throws IOException, SQLException {
+        found(4);
+        Path backup = root.resolve("backup");
+        freshet("backup", "--to", backup).succeeded();
+        int backedUp = rows;
+
+        theStoresBeginAgainThoughNoneCanStart(backup);
+        Map<String, Long> before = pids();
+        Program.freshet("restore", "--from", backup, "--dir", folder(2)).succeeded();
+        assertThat(pids())
+                .allSatisfy((node, pid) ->
+                        assertThat(pid.equals(before.get(node))).as(node).isEqualTo(!node.startsWith("store-")));
+        assertServes();
+
+        stopAgents();
+        aNewHistoryRunsOnTheMachines(backup);
+        rows = backedUp;
+        assertServes();
+    }
+
+    private void theStoresBeginAgainThoughNoneCanStart(Path backup) throws IOException, SQLException {
+        for (NodeSpec voter : config(1).active(Role.STORE)) {
+            Path data =
+                    folder(voter.host().charAt(voter.host().length() - 1) - '0').resolve(voter.name());
+            Files.createFile(data.resolve("raft/origin/0"));
+        }
+        pids().forEach((node, pid) -> {
+            if (node.startsWith("store-")) {
+                ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+            }
+        });
+        freshet("restore", "--from", backup).succeeded();
+        assertServes();
+    }
+
+    private void aNewHistoryRunsOnTheMachines(Path backup) throws IOException {
+        FileTrees.delete(folder(1));
+        CompletableFuture<Program.Result> restore = CompletableFuture.supplyAsync(
+                () -> freshet("restore", "--from", backup, "--new-history", "--machines", "127.0.0.[2-4]"));
+        TestCluster.await(
+                "the new file is written", () -> Files.exists(folder(1).resolve(ClusterConfig.FILE_NAME)));
+        startAgent(2);
+        assertThat(agents.get(2).onExit().join().exitValue()).isNotZero();
+        assertThat(folder(2).resolve("agent.log")).content().contains("needs empty folders");
+        for (int machine = 2; machine <= 4; machine++) {
+            FileTrees.delete(folder(machine));
+            startAgent(machine);
+        }
+        restore.join().succeeded();
+        assertThat(config(1).nodes()).extracting(NodeSpec::host).containsOnly("127.0.0.2", "127.0.0.3", "127.0.0.4");
+    }
+
+    /** The cluster is on machines 2 to 4, and any further one only has an agent. */
+    private void found(int lastMachine) throws IOException, SQLException {
         int port = TestCluster.onFreePorts(new Layout(List.of("s"), 3, 9, 2, Layout.DEFAULT_PORT))
                 .port();
         freshet(
@@ -67,7 +147,7 @@ class MachinesTest {
                         "--set",
                         "java_options=-Xmx300m -XX:TieredStopAtLevel=1")
                 .succeeded();
-        for (int machine = 2; machine <= 5; machine++) {
+        for (int machine = 2; machine <= lastMachine; machine++) {
             startAgent(machine);
         }
         LocalCluster.open(folder(1)).awaitServing();
@@ -76,25 +156,6 @@ class MachinesTest {
             execute("CREATE MATERIALIZED VIEW total" + view + " AS SELECT count(*) FROM shop.items");
         }
         assertServes();
-
-        aKilledNodeComesBack();
-        theFourthMachineJoinsWithItsOldFile();
-        commandsWorkOrRefuseInEveryFolder();
-        freshet("drain", "store-1-1", "worker-1", "shop-r1").succeeded();
-        assertServes();
-        assertThat(freshet("drain", "shop-2").failed()).contains("only all together");
-
-        Map<String, Long> before = pids();
-        freshet("restart").succeeded();
-        assertThat(pids())
-                .containsOnlyKeys(before.keySet())
-                .allSatisfy((node, pid) -> assertThat(pid).isNotEqualTo(before.get(node)));
-        assertThat(before).doesNotContainKeys("store-1-2", "worker-1", "shop-r1");
-        assertServes();
-
-        List<Long> running = List.copyOf(pids().values());
-        stopAgents();
-        assertThat(running).allMatch(pid -> ProcessHandle.of(pid).isEmpty());
     }
 
     private void aKilledNodeComesBack() throws IOException {
@@ -123,8 +184,6 @@ class MachinesTest {
             assertThat(Program.freshet("backup", "--to", backup, "--dir", folder(machine))
                             .succeeded())
                     .contains(rows + " rows", "8 views");
-            Program.freshet("restore", "--from", backup, "--dir", folder(machine))
-                    .failed();
             assertThat(Program.freshet("down", "--dir", folder(machine)).failed())
                     .contains("agent");
         }

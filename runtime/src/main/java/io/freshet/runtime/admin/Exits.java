@@ -12,7 +12,8 @@ public final class Exits {
 
     private Exits() {}
 
-    static int statusFor(int secondsDown) {
+    /** The status with which a node asks for that wait. */
+    public static int statusFor(int secondsDown) {
         return RESTART_AT_ONCE + Math.clamp(secondsDown, 0, MAX_SECONDS_DOWN);
     }
 

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch how many times the nodes have changed since the cluster began
  * @param shards null until the first change; see {@link #shardMap}
  * @param moves see {@link Membership}
+ * @param restores see {@link Membership}
  */
 public record ClusterConfig(
         int version,
@@ -49,7 +50,8 @@ public record ClusterConfig(
         long epoch,
         List<NodeSpec> nodes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restores) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -75,7 +77,7 @@ public record ClusterConfig(
     /** A new cluster's file. */
     public ClusterConfig(
             int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
-        this(version, secret, allowFaults, settings, null, 0, nodes, null, null);
+        this(version, secret, allowFaults, settings, null, 0, nodes, null, null, null);
     }
 
     /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
@@ -120,12 +122,13 @@ public record ClusterConfig(
 
     /** This cluster with faults allowed or forbidden. */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves);
+        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
-        return new ClusterConfig(version, secret, allowFaults, settings, layout, epoch, newNodes, shards, moves);
+        return new ClusterConfig(
+                version, secret, allowFaults, settings, layout, epoch, newNodes, shards, moves, restores);
     }
 
     /** This cluster with the nodes of another epoch. */
@@ -139,17 +142,18 @@ public record ClusterConfig(
                 membership.epoch(),
                 membership.nodes(),
                 membership.shards(),
-                membership.moves());
+                membership.moves(),
+                membership.restores());
     }
 
     /** The nodes and their epoch. */
     public Membership membership() {
-        return new Membership(epoch, nodes, shardMap(), moves);
+        return new Membership(epoch, nodes, shardMap(), moves, restores);
     }
 
     /** This cluster with another wish for its machines and nodes. */
     public ClusterConfig withLayout(Blueprint wanted) {
-        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves);
+        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves, restores);
     }
 
     /** Whether {@code freshet up} runs every node on this machine, and no agent does. */
@@ -161,7 +165,7 @@ public record ClusterConfig(
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves);
+        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores);
     }
 
     /** A setting's value, or its default. */

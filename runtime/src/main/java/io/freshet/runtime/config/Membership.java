@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  * higher epoch is the later. Only the controller raises the epoch.
  *
  * @param moves how often one of the controller's own voters has been given an address without it; null for never
+ * @param restores how often the view stores have been ordered to begin again, empty; null for never
  */
 public record Membership(
         long epoch,
         List<NodeSpec> nodes,
         ShardMap shards,
-        @Nullable Long moves) {
+        @Nullable Long moves,
+        @Nullable Long restores) {
     /** Earlier than every change. */
-    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null);
+    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null, null);
 
     /**
      * A change that is safe to make twice.
@@ -30,18 +32,24 @@ public record Membership(
      * @param join new nodes, or members with a new address or machine, or members that are to stop draining
      * @param drain members that are to hand their work over, after which the controller removes them
      * @param remove members that leave at once
+     * @param restores what the membership's count of them is raised to, if it is lower
      */
-    public record Change(List<NodeSpec> join, List<String> drain, List<String> remove) {
+    public record Change(List<NodeSpec> join, List<String> drain, List<String> remove, long restores) {
         public static Change joining(List<NodeSpec> nodes) {
-            return new Change(nodes, List.of(), List.of());
+            return new Change(nodes, List.of(), List.of(), 0);
         }
 
         public static Change draining(List<String> names) {
-            return new Change(List.of(), names, List.of());
+            return new Change(List.of(), names, List.of(), 0);
         }
 
         public static Change removing(List<String> names) {
-            return new Change(List.of(), List.of(), names);
+            return new Change(List.of(), List.of(), names, 0);
+        }
+
+        /** Orders one more restore of the view stores than this membership has had. */
+        public static Change restoringStoresAfter(Membership known) {
+            return new Change(List.of(), List.of(), List.of(), known.restoreCount() + 1);
         }
     }
 
@@ -67,7 +75,8 @@ public record Membership(
                 .forEach(name -> next.computeIfPresent(name, (_, node) -> node.withStanding(node.joined(), true)));
         change.remove().forEach(next::remove);
         List<NodeSpec> after = List.copyOf(next.values());
-        if (after.equals(nodes)) {
+        boolean restoring = change.restores() > restoreCount();
+        if (after.equals(nodes) && !restoring) {
             return this;
         }
         requireOwnAddresses(after);
@@ -75,12 +84,12 @@ public record Membership(
         require(
                 ShardMap.shardsOf(after).containsAll(shards.shards()),
                 "a shard that has views must be drained, not removed");
-        return new Membership(epoch + 1, after, shards, moves);
+        return new Membership(epoch + 1, after, shards, moves, restoring ? Long.valueOf(change.restores()) : restores);
     }
 
     /** The next membership, with the same nodes. */
     public Membership with(ShardMap next) {
-        return new Membership(epoch + 1, nodes, next, moves);
+        return new Membership(epoch + 1, nodes, next, moves, restores);
     }
 
     /**
@@ -89,7 +98,7 @@ public record Membership(
      */
     public Membership movingVoter(NodeSpec voter) {
         require(voter.role() == Role.CONTROLLER, "only the controller can move " + voter.name());
-        return new Membership(epoch, apply(Change.joining(List.of(voter))).nodes, shards, moveCount() + 1);
+        return new Membership(epoch, apply(Change.joining(List.of(voter))).nodes, shards, moveCount() + 1, restores);
     }
 
     /** Rises with every epoch and every move. */
@@ -114,7 +123,11 @@ public record Membership(
         List<NodeSpec> merged = later.nodes.stream()
                 .map(node -> voters.getOrDefault(node.name(), node))
                 .toList();
-        return new Membership(later.epoch, merged, later.shards, moved.moves);
+        return new Membership(later.epoch, merged, later.shards, moved.moves, later.restores);
+    }
+
+    public long restoreCount() {
+        return restores == null ? 0 : restores;
     }
 
     private long moveCount() {
