@@ -55,9 +55,17 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--scale", description = "Of Lumen's load. The default is 0.25, and 0 is none.")
     private double scale = 0.25;
 
+    /**
+     * It saves the space of Lumen's changes, 36 million in an hour; how much was not measured. It is off by default because
+     * Lumen's views then go unchecked. Turn it on for a run whose changes don't fit. See journal/fault-checker.md.
+     */
     @Option(names = "--no-history", description = "Don't keep Lumen's rows to recompute its views at the end.")
     private boolean withoutHistory;
 
+    /**
+     * It keeps a busy machine from failing a run; there is no gain to measure. It is off by default because time limits then
+     * go unchecked. Turn it on when other work shares the machine. See journal/fault-checker.md.
+     */
     @Option(names = "--untimed", description = "Report times, but judge only answers. For a busy machine.")
     private boolean isUntimed;
 

@@ -46,6 +46,7 @@ public final class PostgresChecker implements Callable<Integer> {
     @Parameters(paramLabel = "FAULT", description = "Faults to play in turn. The default is ${DEFAULT-VALUE}.")
     private List<String> names = PostgresFaults.USUAL;
 
+    /** Off by default, as it is for users. {@code SourceStatement.SetHold} has its gain and cost, and when to turn it on. */
     @Option(names = "--hold", description = "Install the hold on every source.")
     private boolean withHold;
 

@@ -23,6 +23,11 @@ final class GoOnCommand extends ClusterCommand {
     @Option(names = "--without", required = true, paramLabel = "NODE", description = "The voter that is down.")
     private String name;
 
+    /**
+     * It gets a group going whose only whole folder is lost; the time that it saves was not measured. It is off by default
+     * because the group then forgets any acknowledged commit that only the lost voter had. Turn it on when that folder can't be
+     * brought back, and a backup would lose more. See journal/bug-replace-discards-the-only-copy-of-acknowledged-commits.md.
+     */
     @Option(
             names = "--accept-loss",
             description = "Go on even if a voter's folder was empty or damaged. Acknowledged commits may be lost.")

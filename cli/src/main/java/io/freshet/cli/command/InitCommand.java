@@ -51,6 +51,7 @@ final class InitCommand extends ClusterCommand {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A cluster setting, such as standbys=0.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    /** Off by default. {@link ClusterConfig#withAllowFaults} says what it gains, why it is off and when to turn it on. */
     @Option(names = "--allow-faults", description = "Let freshet fault, and the scenarios of freshet bench, work.")
     private boolean allowFaults;
 

@@ -32,6 +32,7 @@ final class PostgresOptions implements AutoCloseable {
             description = "Use this empty database for a source: a superuser's URLs for its primary and its standby.")
     private Map<String, String> given = new TreeMap<>();
 
+    /** Off by default, as it is for users. {@code SourceStatement.SetHold} has its gain and cost, and when to turn it on. */
     @Option(names = "--hold", description = "Install the hold in the PostgreSQL sources.")
     private boolean hold;
 

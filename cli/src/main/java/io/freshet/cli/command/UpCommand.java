@@ -31,6 +31,7 @@ final class UpCommand extends ClusterCommand {
     @Mixin
     private final LayoutOptions options = new LayoutOptions();
 
+    /** Off by default. {@link ClusterConfig#withAllowFaults} says what it gains, why it is off and when to turn it on. */
     @Option(names = "--allow-faults", description = "Let freshet fault work, until the cluster is next started.")
     private boolean allowFaults;
 

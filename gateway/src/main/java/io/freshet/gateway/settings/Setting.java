@@ -25,6 +25,10 @@ public enum Setting {
             "read committed",
             false,
             Values.oneOf("serializable|repeatable read|read (un)?committed")),
+    /**
+     * It refuses a session's writes, and is off as in PostgreSQL, whose clients expect that. Turn it on for sessions that must
+     * only read. There is no gain to measure, and no journal entry.
+     */
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", true, Values::bool),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, Values.oneOf("[1-3]")),
     FRONTIER("freshet.frontier", "", true, null),
@@ -32,14 +36,20 @@ public enum Setting {
     LAST_COMMIT("freshet.last_commit", "", true, null),
     MIN_FRONTIER("freshet.min_frontier", "", false, text -> Frontier.parse(text).toString()),
     PROGRESS_INTERVAL("freshet.progress_interval", "1000", false, text -> Long.toString(Values.millis(text))),
+    /**
+     * It frees what a forgotten transaction holds; that gain was not measured, and has no journal entry. It is off as in
+     * PostgreSQL, since it ends the session. Turn it on for clients that may leave transactions open.
+     */
     IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", false, Values::duration),
     IN_HOT_STANDBY("in_hot_standby", "off", true, null),
     INTEGER_DATETIMES("integer_datetimes", "on", true, null),
     INTERVAL_STYLE("IntervalStyle", "postgres", true, Values.only("postgres", "postgres")),
     IS_SUPERUSER("is_superuser", "off", true, null),
+    /** Only for drivers that send it. It gains nothing, so there is no reason to turn it on, and no journal entry. */
     JIT("jit", "off", false, Values::bool),
     LC_COLLATE("lc_collate", "C", false, null),
     LC_CTYPE("lc_ctype", "C", false, null),
+    /** Like {@link #JIT}, only for clients that send it. */
     LOCK_TIMEOUT("lock_timeout", "0", false, Values::duration),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
     MAX_INDEX_KEYS("max_index_keys", "32", false, null),
@@ -51,6 +61,11 @@ public enum Setting {
     SERVER_VERSION_NUM("server_version_num", "170000", false, null),
     SESSION_AUTHORIZATION("session_authorization", "", true, null),
     STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", true, Values.only("on", "on|true|yes|1")),
+    /**
+     * It bounds a wait for a stalled view or source; that gain was not measured. It is off as in PostgreSQL, since no limit suits
+     * every statement, and a commit that it cuts short may have an unknown outcome. Turn it on for clients that would rather fail
+     * than wait. See journal/late-writes.md.
+     */
     STATEMENT_TIMEOUT("statement_timeout", "0", false, Values::duration),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, Values.oneOf("on|off|local|remote_write|remote_apply")),
     TIME_ZONE("TimeZone", "UTC", true, SessionZones::spelling),

@@ -120,7 +120,11 @@ public record ClusterConfig(
         Durably.writePrivately(file, json().writeValueAsBytes(this));
     }
 
-    /** This cluster with faults allowed or forbidden. */
+    /**
+     * This cluster with faults allowed or forbidden. Allowing them lets drills and the checker cut, pause, lag and kill nodes
+     * without root; there is no gain to measure. It is off by default because whoever has the cluster file can then stall
+     * views with one command. Turn it on only for a trial cluster. See journal/fault-checker.md.
+     */
     public ClusterConfig withAllowFaults(boolean allowed) {
         return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores);
     }

@@ -39,7 +39,17 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", HEAP / 3);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
+    /**
+     * By default it is off on loopback, whose traffic never leaves the machine, so that a local cluster needs no certificates.
+     * It gains privacy, not speed: its cost to commits was lost in the noise (journal/consensus-library.md). Turn it on there
+     * if a proxy forwards those ports, or others can capture the machine's packets.
+     */
     public static final ClusterSetting<Encryption> LINK_TLS = choice("link_tls", Encryption.AUTO);
+
+    /**
+     * Off on loopback by default, with the gain, the reason and the occasions of {@link #LINK_TLS}. With TLS, 12,000 subscribers
+     * took 4.5 to 5.9 s to reconnect, against 1.1 s (journal/gateway.md).
+     */
     public static final ClusterSetting<Encryption> CLIENT_TLS = choice("client_tls", Encryption.AUTO);
     public static final ClusterSetting<String> TLS_CA = text("tls.ca");
     public static final ClusterSetting<String> TLS_CERTIFICATE = text("tls.certificate");
