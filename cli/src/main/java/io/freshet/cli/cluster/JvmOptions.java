@@ -41,12 +41,15 @@ final class JvmOptions {
                 "-Xss8m", // Planning recurses, and frames are biggest before the compilers have finished.
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UnlockDiagnosticVMOptions",
-                // It would save some allocations; how many was not measured. It miscompiles: 6 of 6 processes found a null in a
-                // local with it, and 0 of 6 without. Turn it on only with a JDK that passes that trial (journal/gateway.md).
+                // It would save some allocations; how many was not measured. It miscompiles: 6 of 6 processes found a
+                // null in a
+                // local with it, and 0 of 6 without. Turn it on only with a JDK that passes that trial
+                // (journal/gateway.md).
                 "-XX:-ReduceAllocationMerges",
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
                 "-XX:TrimNativeHeapInterval=5000", // The compilers and RocksDB free much that malloc would keep.
-                // These two would record Netty's buffers and report those that leak. They are off to spare each allocation that
+                // These two would record Netty's buffers and report those that leak. They are off to spare each
+                // allocation that
                 // work, which was not measured and has no journal entry. Turn them on in java_options to hunt a leak.
                 "-Dio.netty.jfr.enabled=false",
                 "-Dio.netty.leakDetection.level=disabled",
@@ -121,7 +124,8 @@ final class JvmOptions {
                 "-XX:GCTimeRatio=4", // With these three, a heap stays near the size of its contents.
                 "-XX:MinHeapFreeRatio=10",
                 "-XX:MaxHeapFreeRatio=30",
-                // It would start fewer cycles, which was not measured, but leave the garbage of a fill until the heap is nearly
+                // It would start fewer cycles, which was not measured, but leave the garbage of a fill until the heap
+                // is nearly
                 // full. Turn it on in java_options where memory is to spare. See journal/collectors-and-compilers.md.
                 "-XX:-G1UseAdaptiveIHOP",
                 "-XX:ParallelGCThreads=4",

@@ -1,12 +1,14 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.real.NodeProcess;
 import java.util.List;
 
 /**
  * A shell that runs one node and starts it again when it ends by itself: out of memory, on a bad disk or a bug, or in a crash
  * of the JVM. A node that is killed stays down. So does one that fails before it has been seen to start, since whoever is
- * starting it reports that.
+ * starting it reports that. One that was asked to restart comes back too, after a pause in which a command in this folder can
+ * start it with the settings as they are now.
  */
 final class Keeper {
     /** The pause doubles from 1 s to 16 s while the node keeps ending within a minute. */
@@ -19,14 +21,15 @@ final class Keeper {
               (umask 077 && echo $! >"$pid_file.new" && mv "$pid_file.new" "$pid_file")
               wait $! 2>/dev/null
               status=$?
-              case $status in 3 | FAILED | 134) ;; *) exit $status ;; esac
+              case $status in 3 | FAILED | 134) ;; RESTART) began=$(date +%s) pause=4 ;; *) exit $status ;; esac
               [ "$(cat "$keeper_file" 2>/dev/null)" = $$ ] || exit $status
               [ $(($(date +%s) - began)) -lt 60 ] || pause=1
               echo "The node ended with status $status, and starts again in $pause s."
               sleep $pause
               [ $pause -ge 16 ] || pause=$((2 * pause))
             done
-            """.replace("FAILED", Integer.toString(NodeProcess.FAILED));
+            """.replace("FAILED", Integer.toString(NodeProcess.FAILED))
+            .replace("RESTART", Integer.toString(Exits.statusFor(0)));
 
     private Keeper() {}
 

@@ -5,6 +5,7 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
+import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.Readiness;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
@@ -83,6 +84,29 @@ public final class LocalCluster {
         return nodes.stream().allMatch(hasFolder)
                 || (config.runsInOneFolder()
                         && config.names(Role.CONTROLLER).stream().anyMatch(hasFolder));
+    }
+
+    /** Those of these nodes that a command has started from this folder, and that still run. An agent's are its own. */
+    public List<String> startedHere(Collection<String> nodes) throws IOException {
+        return folder.hasAgent()
+                ? List.of()
+                : nodes.stream()
+                        .filter(node -> processes.find(node).isPresent())
+                        .toList();
+    }
+
+    /**
+     * Whether this folder has only a copy of the file, of a cluster that an agent, a supervisor or another folder runs on this
+     * machine. A node that was started here would leave its real folder behind, to come back stale.
+     */
+    public boolean isRunByOthers() throws IOException {
+        List<String> all = config.nodes().stream().map(NodeSpec::name).toList();
+        if (!config.runsInOneFolder() || !startedHere(all).isEmpty()) {
+            return false;
+        }
+        try (Admin admin = new Admin(config)) {
+            return !admin.reports(all).isEmpty();
+        }
     }
 
     /** This cluster with a changed file. Nodes read it when they start, so none may be running. */
@@ -191,6 +215,10 @@ public final class LocalCluster {
     public void start(String name) throws IOException {
         requireFinished();
         NodeSpec node = config.node(name);
+        require(
+                Files.exists(folder.nodeFolder(name)) || !isRunByOthers(),
+                "the cluster runs from other folders: start " + name
+                        + " where its folder is, as the others were started");
         Map<String, Process> started;
         try (FileChannel _ = folder.lock()) {
             require(Poll.until(() -> processes.find(name).isEmpty(), DYING_LIMIT), name + " is running already");

@@ -42,7 +42,7 @@ final class ReplaceCommand extends ClusterCommand {
     @Override
     void run() throws IOException {
         LocalCluster cluster = cluster();
-        boolean isHere = host == null && cluster.config().layout() == null;
+        boolean isHere = host == null && cluster.config().layout() == null && !cluster.isRunByOthers();
         try (Admin admin = new Admin(cluster.config())) {
             ClusterConfig config = admin.config();
             NodeSpec lost = config.node(name);

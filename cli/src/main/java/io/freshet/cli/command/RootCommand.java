@@ -59,7 +59,8 @@ public final class RootCommand {
                     return ExitCode.USAGE;
                 })
                 .setExecutionExceptionHandler((e, command, _) -> {
-                    // It shows where a command failed, and is off so that an error is one line. Turn it on to report a bug, with
+                    // It shows where a command failed, and is off so that an error is one line. Turn it on to report a
+                    // bug, with
                     // FRESHET_JAVA_OPTS=-Dfreshet.trace=true. There is no gain to measure, and no journal entry.
                     if (Boolean.getBoolean("freshet.trace")) {
                         e.printStackTrace(command.getErr());

@@ -71,7 +71,7 @@ public final class Steering implements AutoCloseable {
                         node.joined() > 0 && !node.draining() && !change.drain().contains(node.name()))
                 .map(NodeSpec::name)
                 .toList();
-        if (admin.config().runsInOneFolder()) {
+        if (admin.config().runsInOneFolder() && !cluster.isRunByOthers()) {
             cluster.with(admin.config()).startStopped(joined);
         }
         awaitReady(joined, Map.of());
@@ -164,9 +164,10 @@ public final class Steering implements AutoCloseable {
 
     private void restart(List<String> names) throws IOException {
         Map<String, AdminClient.Report> earlier = admin.reports(names);
+        // The others are left to whatever has started them, which knows their folders.
+        List<String> ending = new ArrayList<>(admin.config().layout() == null ? cluster.startedHere(names) : List.of());
         admin.client().restart(names);
-        if (admin.config().runsInOneFolder()) {
-            List<String> ending = new ArrayList<>(names);
+        if (!ending.isEmpty()) {
             Poll.until(() -> ending.removeIf(this::startIfEnded) && ending.isEmpty(), REMINDER.multipliedBy(2));
             cluster.processes().kill(ending);
             cluster.with(admin.config()).startStopped(ending);

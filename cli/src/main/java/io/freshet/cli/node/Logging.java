@@ -30,7 +30,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
         console.setContext(context);
         console.setEncoder(encoder);
         console.start();
-        // A command's log shows which links fail, and is off so that its output is only its answer. Turn it on when one hangs,
+        // A command's log shows which links fail, and is off so that its output is only its answer. Turn it on when one
+        // hangs,
         // with FRESHET_JAVA_OPTS=-Dfreshet.log=debug. There is no gain to measure, and no journal entry.
         Level level = Level.toLevel(System.getProperty(LEVEL_PROPERTY), Level.OFF);
         context.getLogger("io.freshet").setLevel(level);

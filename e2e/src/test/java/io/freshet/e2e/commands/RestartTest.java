@@ -2,7 +2,14 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
+import io.freshet.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -15,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RestartTest {
     private static final int CLIENTS = 40;
@@ -51,6 +59,24 @@ class RestartTest {
             assertThat(dismissed.get()).isGreaterThan(inDoubt.get());
             assertThat(Integer.parseInt(cluster.psql("SELECT n FROM a.t").succeeded()))
                     .isBetween(acknowledged.get(), acknowledged.get() + inDoubt.get());
+        }
+    }
+
+    @Test
+    void commandsWithACopyOfTheFileLeaveEveryNodeOnItsFolder(@TempDir Path copy) throws IOException {
+        try (TestCluster cluster = TestCluster.start(List.of())) {
+            cluster.config().save(copy.resolve(ClusterConfig.FILE_NAME));
+            JsonNode before = cluster.status("worker-1").get("pid");
+            Program.freshet("restart", "--dir", copy).succeeded();
+            cluster.kill("store-1-1");
+            assertThat(Program.freshet("start", "store-1-1", "--dir", copy).failed())
+                    .contains("other folders");
+            Program.freshet("replace", "store-1-1", "--dir", copy).succeeded();
+
+            assertThat(cluster.config().nodes()).noneMatch(node -> Files.exists(copy.resolve(node.name())));
+            assertThat(cluster.status("worker-1").get("pid")).isNotNull().isNotEqualTo(before);
+        } finally {
+            LocalCluster.open(copy).down();
         }
     }
 

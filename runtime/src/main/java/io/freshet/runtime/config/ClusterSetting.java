@@ -51,6 +51,7 @@ public final class ClusterSetting<T> {
      * took 4.5 to 5.9 s to reconnect, against 1.1 s (journal/gateway.md).
      */
     public static final ClusterSetting<Encryption> CLIENT_TLS = choice("client_tls", Encryption.AUTO);
+
     public static final ClusterSetting<String> TLS_CA = text("tls.ca");
     public static final ClusterSetting<String> TLS_CERTIFICATE = text("tls.certificate");
     public static final ClusterSetting<String> TLS_KEY = text("tls.key");
