@@ -25,10 +25,10 @@ final class CatalogDesk {
     void write(long writer, CatalogWrites.Change change, Consumer<CatalogWrites.Reply> answer) {
         long id = change.stamp().id();
         boolean isInquiry = change.stamp().attempt() == Stamp.Attempt.INQUIRY;
-        OptionalLong reserved = isInquiry ? OptionalLong.empty() : budget.reserve(state.catalog(), change.changes());
+        OptionalLong reserved = isInquiry ? OptionalLong.empty() : reserve(change);
         CatalogWrites.Change logged = reserved.isPresent()
                 ? change
-                : new CatalogWrites.Change(change.inquiry().stamp(), List.of(), change.known());
+                : new CatalogWrites.Change(change.inquiry().stamp(), List.of(), change.known(), null);
         proposer.accept(new Command.WriteCatalog(writer, logged), effect -> {
             reserved.ifPresent(budget::release);
             CatalogWrites.Reply reply = replyTo(id, effect);
@@ -37,6 +37,12 @@ final class CatalogDesk {
                             ? new CatalogWrites.Refused(id, budget.refusal())
                             : reply);
         });
+    }
+
+    private OptionalLong reserve(CatalogWrites.Change change) {
+        return Boolean.TRUE.equals(change.restored())
+                ? OptionalLong.of(0)
+                : budget.reserve(state.catalog(), change.changes());
     }
 
     private static CatalogWrites.Reply replyTo(long request, Effect effect) {

@@ -72,7 +72,7 @@ class CatalogDeskTest {
     }
 
     private void send(long id, Stamp.Attempt attempt, CatalogChange... changes) {
-        desk.write(1, new CatalogWrites.Change(new Stamp(id, 0, attempt), List.of(changes), null), replies::add);
+        desk.write(1, new CatalogWrites.Change(new Stamp(id, 0, attempt), List.of(changes), null, null), replies::add);
     }
 
     private void commit() {

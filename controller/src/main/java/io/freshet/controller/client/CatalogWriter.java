@@ -45,8 +45,16 @@ public final class CatalogWriter {
      * @param known the id that the client knows the transaction by, if it has asked for one
      */
     public Commit commit(List<CatalogChange> changes, @Nullable TransactionId known) {
-        Commit commit = new Commit(List.copyOf(changes), known);
-        if (isTooBig(changes)) {
+        return send(new Commit(changes, known, false));
+    }
+
+    /** Commits definitions of a backup, however big that makes the catalog. */
+    Commit restore(List<CatalogChange> changes) {
+        return send(new Commit(changes, null, true));
+    }
+
+    private Commit send(Commit commit) {
+        if (isTooBig(commit.changes)) {
             env.execute(() -> commit.onFailure(TOO_BIG));
         } else {
             leader.send(commit);
@@ -66,11 +74,13 @@ public final class CatalogWriter {
     public final class Commit extends WriteRequest<CatalogWrites.Change, CatalogWrites.Reply> {
         private final List<CatalogChange> changes;
         private final @Nullable TransactionId known;
+        private final boolean isRestored;
         private final CompletableFuture<Long> version = new CompletableFuture<>();
         private final Timer timeout = env.schedule(PATIENCE, () -> cancel(TOO_SLOW));
 
-        private Commit(List<CatalogChange> changes, @Nullable TransactionId known) {
-            this.changes = changes;
+        private Commit(List<CatalogChange> changes, @Nullable TransactionId known, boolean isRestored) {
+            this.changes = List.copyOf(changes);
+            this.isRestored = isRestored;
             this.known = known;
         }
 
@@ -91,7 +101,7 @@ public final class CatalogWriter {
 
         @Override
         protected CatalogWrites.Change message(Stamp stamp) {
-            return new CatalogWrites.Change(stamp, changes, known);
+            return new CatalogWrites.Change(stamp, changes, known, isRestored ? Boolean.TRUE : null);
         }
 
         @Override

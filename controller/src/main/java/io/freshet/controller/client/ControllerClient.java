@@ -101,6 +101,12 @@ public final class ControllerClient {
                 .thenCompose(this::catalogAt);
     }
 
+    /** Commits some of a backup's definitions to a new cluster, whose catalog may so pass its limit. */
+    public CompletableFuture<Long> restoreCatalog(List<CatalogChange> changes) {
+        return CompletableFuture.supplyAsync(() -> writer().restore(changes), env)
+                .thenCompose(CatalogWriter.Commit::version);
+    }
+
     /** Gives a series of transaction ids that nobody else has had. It fails with 57P03 if cut off. */
     public CompletableFuture<Long> newSeries() {
         return call(

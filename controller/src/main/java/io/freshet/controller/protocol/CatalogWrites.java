@@ -24,14 +24,17 @@ public final class CatalogWrites {
      * Applies all the changes or none.
      *
      * @param known the id that the client knows the transaction by, if it has asked for one
+     * @param restored true if they come from a backup, whose cluster had accepted them, so that no limit refuses them now
      */
     public record Change(
             Stamp stamp,
             List<CatalogChange> changes,
-            @Nullable TransactionId known) {
+            @Nullable TransactionId known,
+            @Nullable Boolean restored) {
         /** Only asks whether this request has been applied. */
         public Change inquiry() {
-            return new Change(new Stamp(stamp.id(), stamp.answeredBelow(), Stamp.Attempt.INQUIRY), changes, known);
+            return new Change(
+                    new Stamp(stamp.id(), stamp.answeredBelow(), Stamp.Attempt.INQUIRY), changes, known, restored);
         }
     }
 

@@ -8,6 +8,9 @@ import io.freshet.e2e.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +50,47 @@ class BackupTest {
             cluster.freshet("down").succeeded();
             refusesADamagedBackup(backup);
             startsANewHistory(cluster, backup);
+        }
+    }
+
+    @Test
+    void aCatalogThatSmallChangesHaveTakenPastItsLimitIsRestored() throws IOException, SQLException {
+        Path backup = scratch.resolve("backup");
+        Path dir = scratch.resolve("restored");
+        try (TestCluster cluster = TestCluster.start(List.of("shop"), "--set", "java_options.controller=-Xmx500m")) {
+            try (Connection connection = cluster.connect(1);
+                    Statement sql = connection.createStatement()) {
+                fillCatalog(sql);
+                for (int user = 0; user < 10; user++) {
+                    sql.execute("CREATE USER u" + user + " PASSWORD 'a secret'");
+                }
+            }
+            String counts = "SELECT (SELECT count(*) FROM information_schema.tables), (SELECT count(*) FROM pg_roles)";
+            String before = cluster.psql(counts).succeeded();
+            cluster.freshet("backup", "--to", backup).succeeded();
+            cluster.freshet("down").succeeded();
+
+            Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir)
+                    .succeeded();
+            try {
+                assertThat(cluster.psql(counts).succeeded()).isEqualTo(before);
+            } finally {
+                Program.freshet("down", "--dir", dir).succeeded();
+            }
+        }
+    }
+
+    private static void fillCatalog(Statement sql) {
+        int tables = 0;
+        for (int size = 2_000_000; size >= 600; size /= 5) {
+            String column = " (id int PRIMARY KEY, s text DEFAULT '" + "x".repeat(size) + "')";
+            try {
+                while (true) {
+                    sql.execute("CREATE TABLE shop.t" + tables++ + column);
+                }
+            } catch (SQLException e) {
+                assertThat(e.getSQLState()).isEqualTo("54000");
+            }
         }
     }
 
