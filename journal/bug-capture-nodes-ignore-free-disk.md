@@ -9,3 +9,23 @@
 **Test.** `PostgresDiskTest`.
 
 **Cost.** None.
+
+On file systems of 450 MB, a database of 480 MB stopped its source with 222 MB used, both as a stream and as a snapshot. No node ended, and it went on when they were made bigger.
+
+## Disks that the release had filled
+
+**How it showed.** The developer filled them with 6086a119 (`capture-nodes-that-a-release-broke-cannot-start`). With this build the nodes filled them again as they replayed their logs, and `up` failed.
+
+**Fix.** A node doesn't open a source while it has less free than the reserve and than the source's files take. It says so in its status, and opens the source when there is room, or deletes its files when it is dropped.
+Deleting them at once would have lost the proof of the server's history, and could leave one voter of three with a log.
+
+**Test.** `CaptureSimulationTest.nodesThatStartOnFullDisksStayUpAndGoOnWhenThereIsRoom`.
+
+**Cost.** A node that starts on a nearly full disk doesn't vote for a big source until there is room.
+
+**Left, by reading.** A node's scratch files are freed when it starts. If they took more than the reserve, it opens the source and may fill the disk again. It then needs more disk, as its message says.
+
+## A copy's backlog
+
+By reading, the developer found that the changes of a table that is being copied could fill the leader's disk, since only a majority's was checked. A backlog now gives up its edits below half of the reserve, and the
+copy starts again. `BacklogTest.editsThatTheDiskHasNoRoomForAreGivenUp` shows it.

@@ -10,3 +10,8 @@ dying can start. Voters may then differ in such a row, but the upgrade replaces 
 **Test.** `PostgresChangesTest.theLimitOnARowCountsTheValuesThatAnUpdateLeavesAlone`.
 
 **Cost.** A comparison for each value.
+
+## Nodes that the release had broken
+
+The developer broke a cluster with 6086a119 and started it with this build (`capture-nodes-that-a-release-broke-cannot-start`). It started once. The second time a node died of memory again: its checkpoint had a row of about 100 MB, which its replica
+copied from the leader. Such rows are now cut down when a checkpoint is loaded, and the entries that have them are dropped. `CapturedTablesTest` shows it.

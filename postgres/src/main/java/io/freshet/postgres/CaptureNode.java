@@ -1,5 +1,6 @@
 package io.freshet.postgres;
 
+import java.util.stream.Stream;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class CaptureNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(CaptureNode.class);
     private static final Duration TIDY_DELAY = Duration.ofSeconds(2);
+    private static final String NO_ROOM = "not opened, as the disk is nearly full";
 
     /** Makes what feeds a source's log while this node leads it. */
     public interface Feeders {
@@ -39,6 +41,9 @@ public final class CaptureNode implements Node {
     private final ControllerClient controller;
     private final Feeders feeders;
     private final Map<Long, HostedSource> hosted = new ConcurrentSkipListMap<>();
+    /** The names of the sources that are not hosted for lack of disk, by id. */
+    private final Map<Long, String> unopened = new ConcurrentSkipListMap<>();
+
     private final long maxRowBytes;
     private final boolean hasRealServers;
     /** While a dropped source is being stopped, another that may have its name is not started. */
@@ -73,11 +78,12 @@ public final class CaptureNode implements Node {
     public NodeStatus status() {
         List<NodeStatus> all =
                 hosted.values().stream().map(HostedSource::status).toList();
-        String detail = hosted.values().stream()
+        Stream<String> ofHosted = hosted.values().stream()
                 .filter(each -> each.status().leader() || !each.status().ready())
                 .map(each -> each.status().ready()
                         ? "decoding " + each.source().name()
-                        : each.source().name() + ": " + each.status().detail())
+                        : each.source().name() + ": " + each.status().detail());
+        String detail = Stream.concat(ofHosted, unopened.values().stream().map(name -> name + ": " + NO_ROOM))
                 .collect(Collectors.joining(", "));
         return new NodeStatus(
                 all.stream().allMatch(NodeStatus::ready), all.stream().anyMatch(NodeStatus::leader), 0, detail);
@@ -106,17 +112,31 @@ public final class CaptureNode implements Node {
                 }
             }
         }
+        untidy |= unopened.keySet().retainAll(catalog.followed().stream().map(SourceDef::id).toList());
         for (SourceDef source : catalog.followed()) {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
                 known.redefine(source);
-            } else if (leaving == 0) {
+            } else if (leaving == 0 && hasRoomToOpen(source)) {
                 hosted.put(source.id(), new HostedSource(new SharedMemory(), source, feeders));
                 if (hasRealServers) {
                     env.offload(() -> new PostgresSources(env.config()).rehearse(source), () -> {});
                 }
             }
         }
+    }
+
+    /** To replay a log takes disk. A node that died of that at every start would host no other source, nor hear of a drop. */
+    private boolean hasRoomToOpen(SourceDef source) {
+        long free = env.disk().freeBytes();
+        if (free >= env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) || free >= Guest.bytesOf(env.disk(), source)) {
+            unopened.remove(source.id());
+            return true;
+        }
+        if (unopened.put(source.id(), source.name()) == null) {
+            LOG.warn("Source {} is {}. Free some space, or drop the source", source.name(), NO_ROOM);
+        }
+        return false;
     }
 
     /** The gateway has done this, unless it failed, or a slot was being made just then. */
@@ -130,6 +150,9 @@ public final class CaptureNode implements Node {
 
     /** A deposed controller's catalog may lack a new source, so files go only on the word of the quorum. */
     private void tidy() {
+        if (!unopened.isEmpty()) {
+            onCatalog(controller.catalog());
+        }
         if (untidy && controller.isConnected()) {
             whenConfirmed(_ -> {
                 untidy = false;

@@ -74,6 +74,19 @@ final class Guest extends ForwardingEnv {
         }
     }
 
+    /** What a source's files take. */
+    static long bytesOf(Disk disk, SourceDef source) {
+        long bytes = 0;
+        for (String name : disk.list(FOLDER)) {
+            if (name.startsWith(prefixOf(source))) {
+                try (DiskFile file = disk.open(FOLDER + "/" + name)) {
+                    bytes += file.size();
+                }
+            }
+        }
+        return bytes;
+    }
+
     @Override
     public NodeSpec self() {
         return self;

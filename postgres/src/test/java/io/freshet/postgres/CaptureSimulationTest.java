@@ -3,6 +3,8 @@ package io.freshet.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
+import io.freshet.sim.SimNode;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.client.ControllerClient;
@@ -64,6 +66,26 @@ class CaptureSimulationTest {
     void breakingAnyOneRuleGivesAMomentThatWasNotReal(Flaw flaw) {
         assertThatThrownBy(() -> LongStream.rangeClosed(1, 40).forEach(seed -> new Run(seed, flaw).play(false)))
                 .hasStackTraceContaining(UNREAL);
+    }
+
+    @Test
+    void nodesThatStartOnFullDisksStayUpAndGoOnWhenThereIsRoom() {
+        Run run = new Run(1, Flaw.NONE);
+        run.play(false);
+        List<SimNode> nodes =
+                run.sim.config().names(Role.CAPTURE).stream().map(run.sim::node).toList();
+        for (SimNode node : nodes) {
+            node.kill();
+            node.disk().setCapacity(node.disk().usedBytes() + 2000);
+            node.restart();
+        }
+        run.sim.runFor(Duration.ofSeconds(5));
+        for (SimNode node : nodes) {
+            assertThat(node.isRunning()).isTrue();
+            assertThat(node.instance(Node.class).status().detail()).contains("disk is nearly full");
+            node.disk().setCapacity(Long.MAX_VALUE);
+        }
+        run.awaitCopies();
     }
 
     private static final class Run {
@@ -129,14 +151,18 @@ class CaptureSimulationTest {
             sim.runFor(Duration.ofSeconds(8));
             faults.stop();
             calm = true;
+            if (withFaults) {
+                awaitCopies();
+            }
+            moments.forEach(this::assertReal);
+        }
+
+        void awaitCopies() {
             Frontier heads = Frontier.of(clusters.entrySet().stream()
                     .collect(Collectors.toMap(
                             Map.Entry::getKey, each -> each.getValue().primary().inserted)));
-            if (withFaults) {
-                sim.runUntil(() -> copies.values().stream()
-                        .allMatch(copy -> copy.position >= heads.position(copy.cluster.source.name())));
-            }
-            moments.forEach(this::assertReal);
+            sim.runUntil(() -> copies.values().stream()
+                    .allMatch(copy -> copy.position >= heads.position(copy.cluster.source.name())));
         }
 
         private void start(Role role, Function<Env, Node> program) {

@@ -27,6 +27,7 @@ final class Backlog implements AutoCloseable {
     private record Block(long position, int length, long checksum) {}
 
     private final Disk disk;
+    private final long leastFreeBytes;
     private final String path = FOLDER + "/" + UUID.randomUUID();
     private final Queue<Block> blocks = new ArrayDeque<>();
     private final RowBuilder block = new RowBuilder();
@@ -35,15 +36,22 @@ final class Backlog implements AutoCloseable {
     private long lastAdded = -1;
     private long lastDoubt = -1;
 
-    Backlog(Disk disk) {
+    /** @param leastFreeBytes with less free disk it gives its edits up. Only the leader has them, so no majority's disks fill. */
+    Backlog(Disk disk, long leastFreeBytes) {
         this.disk = disk;
+        this.leastFreeBytes = leastFreeBytes;
     }
 
     /** @param committed any position within the commit's record, from its first byte to its last */
     synchronized void add(long committed, Changes edit) {
         lastAdded = committed;
         Changes.append(block, committed, edit.key(), edit.oldRow(), edit.newRow());
-        if (block.length() >= BLOCK_BYTES) {
+        if (block.length() >= BLOCK_BYTES && disk.freeBytes() - block.length() < leastFreeBytes) {
+            if (file != null) {
+                LOG.warn("The disk has no room for {}, so its table will be copied again", path);
+            }
+            giveUp();
+        } else if (block.length() >= BLOCK_BYTES) {
             file = file == null ? disk.open(path) : file;
             file.write(written, ByteBuffer.wrap(block.data(), 0, block.length()));
             blocks.add(new Block(written, block.length(), checksum(block.data(), block.length())));
@@ -111,15 +119,21 @@ final class Backlog implements AutoCloseable {
                 return edits;
             }
             LOG.warn("The disk has damaged {}, so its table will be copied again", path);
-            doubt(lastAdded);
-            blocks.clear();
-            block.clear();
+            giveUp();
         }
         byte[] rest = wholly && block.length() > 0 ? block.toBytes() : null;
         if (wholly) {
             block.clear();
         }
         return rest;
+    }
+
+    private void giveUp() {
+        doubt(lastAdded);
+        blocks.clear();
+        block.clear();
+        written = 0;
+        close();
     }
 
     private static long checksum(byte[] bytes, int length) {

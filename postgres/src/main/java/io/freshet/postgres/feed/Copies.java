@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
@@ -91,7 +92,7 @@ final class Copies implements AutoCloseable {
         for (Followed table : tables.values()) {
             if (!backlogs.containsKey(table.id())) {
                 empty(table);
-                backlogs.put(table.id(), new Backlog(bench.env().disk()));
+                backlogs.put(table.id(), new Backlog(bench.env().disk(), bench.env().config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2));
             }
         }
     }

@@ -130,7 +130,10 @@ final class CapturedTables {
             @Override
             public void finish() {
                 install(loader.finish(), Check.notNull(standing, "the checkpoint's preface"));
-                window.restore(loader.tail());
+                // The latest entries would have those rows too.
+                if (!resolver.shortenOvergrownRows()) {
+                    window.restore(loader.tail());
+                }
             }
         };
     }

@@ -1,5 +1,7 @@
 package io.freshet.postgres.log;
 
+import io.freshet.core.storage.RowMapView;
+import java.util.List;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
@@ -66,6 +68,32 @@ final class Resolver {
     void forget(long tableId) {
         widest.remove(tableId);
         widestRows = new TreeMap<>(widest);
+    }
+
+    /**
+     * Cuts down the rows that an earlier release let grow far past the limit, which a node has no memory to send. Its copies
+     * are all replaced before anything reads them.
+     *
+     * @return whether there may have been any
+     */
+    boolean shortenOvergrownRows() {
+        List<Long> overgrown = widestRows.keySet().stream()
+                .filter(id -> widest.get((long) id) > 2 * Edits.MOST_ROW_BYTES)
+                .toList();
+        for (long id : overgrown) {
+            TableDef definition = Check.notNull(database.table(id).definition(), "the table's definition");
+            TableView rows = database.table(id).image();
+            for (long place = 0; place < RowMapView.END; ) {
+                place = rows.scanPage(place, RowMapView.END, (key, row) -> {
+                    if (row.length() > Edits.MOST_ROW_BYTES) {
+                        database.write(id, key, row, Edits.shorten(definition, row, row.length() - Edits.MOST_ROW_BYTES));
+                    }
+                });
+            }
+            widest.put(id, Edits.MOST_ROW_BYTES);
+        }
+        widestRows = new TreeMap<>(widest);
+        return !overgrown.isEmpty();
     }
 
     /** Makes the transactions' changes in the tables, as far as they fit, and gives the entry that says so. */
