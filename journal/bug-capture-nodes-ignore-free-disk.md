@@ -6,7 +6,7 @@
 
 **Fix.** A source stops, and says why, while a majority of the nodes have less free than `consensus.disk_reserve_bytes`. That is checked at every batch, and every piece of a copy.
 
-**Test.** `PostgresDiskTest`.
+**Test.** `PostgresDiskTest`. With the check taken out it fails, as the source streams.
 
 **Cost.** None.
 

@@ -9,8 +9,21 @@ that version of the row. If nothing on the way changed those values or the key, 
 transaction, which left out savepoints, and rows that are written again at once. The second let the entering transaction itself overwrite those values, and `freshet.changes` then showed
 an insert that never was (`entering-row-shows-a-later-value-in-changes`).
 
-**Test.** `PostgresChangesTest.aRowThatEntersAFilterHasItsLongValues`.
+**Test.** `PostgresFiltersTest`. It fails with the savepoints left out, and with an overwritten value taken for the first.
 
 **Cost.** A few queries for each such row, for at most half of the stream's time.
 
-Still open: if the row has left again, or those values have been overwritten, before it is read, nobody has them. If that never stops, neither does the copying, and `left_out` says why. `REPLICA IDENTITY FULL` avoids it.
+## Rows that pass through
+
+**How it showed.** A tester who had not written the code had each row leave the filter at once (`rows-passing-through-a-filter-keep-a-table-copying`). By reading, a row that went on to another key or value did the same.
+
+**Cause.** Nobody has such a value. The row may still be in its table, but the stream says nothing of it outside the filter, nor what the update that took it out has changed.
+
+**Fix.** It isn't needed, if no frontier falls between the commit that brought it and the one that took it away. The insert is completed only when the stream has shown what became of each value. One that was lost is
+logged as an error, so that nothing can show a wrong one, and the positions in between are no moments. A row that takes another key is looked for again. A new leader takes no moment before its start, as it doesn't know the gaps.
+
+**Test.** The other three cases of `PostgresFiltersTest`, which failed without the fix. With only the gaps taken out, its subscriber is ended. They replace two checks that such a table is copied.
+
+**Cost.** `freshet.changes` gives `72000` for such a row, where it did for the whole range.
+
+**Left.** The table is still copied if these rows take over half of the stream's time or 4 MB at once, or if gaps overlap for over a second, which would stall every other table. If that never stops, neither does the copying.

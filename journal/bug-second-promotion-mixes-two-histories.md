@@ -11,4 +11,4 @@ made or moved only on a server whose history holds the log's head.
 
 **Cost.** One more stored field, and up to three short connections when a server's timeline is first seen.
 
-If two promotions are at the same position, and a server had recycled that part of its log before it was first seen, only the checks of the last commit can tell them apart.
+If two promotions are at the same position, and a server had recycled that part of its log before it was first seen, this can't tell them apart. [Their logs are compared](bug-recycled-promotion-mixes-two-histories.md) for that.

@@ -84,7 +84,9 @@ def after_full_disks():
     cluster.up()
     follow(cluster, "big")
     for first in range(1, 40000, 500):
-        up.execute(f"INSERT INTO big SELECT g, 1, %s FROM generate_series({first}, {first + 499}) g", [os.urandom(8000)])
+        up.execute(
+            f"INSERT INTO big SELECT g, 1, %s FROM generate_series({first}, {first + 499}) g", [os.urandom(8000)]
+        )
     assert until(lambda: len(cluster.logs_with("No space left")) >= 2, 90), "the release did not fill the disks"
     if failure := upgrade(cluster):
         return failure

@@ -1,6 +1,5 @@
 package io.freshet.postgres;
 
-import java.util.stream.Stream;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +112,8 @@ public final class CaptureNode implements Node {
                 }
             }
         }
-        untidy |= unopened.keySet().retainAll(catalog.followed().stream().map(SourceDef::id).toList());
+        untidy |= unopened.keySet()
+                .retainAll(catalog.followed().stream().map(SourceDef::id).toList());
         for (SourceDef source : catalog.followed()) {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
@@ -129,7 +130,8 @@ public final class CaptureNode implements Node {
     /** To replay a log takes disk. A node that died of that at every start would host no other source, nor hear of a drop. */
     private boolean hasRoomToOpen(SourceDef source) {
         long free = env.disk().freeBytes();
-        if (free >= env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) || free >= Guest.bytesOf(env.disk(), source)) {
+        if (free >= env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES)
+                || free >= Guest.bytesOf(env.disk(), source)) {
             unopened.remove(source.id());
             return true;
         }

@@ -117,62 +117,6 @@ class PostgresChangesTest {
     }
 
     @Test
-    void aRowThatEntersAFilterHasItsLongValues() {
-        String digests = "SELECT id, n, md5(body) FROM $.t WHERE live";
-        try (Following source = Following.start(
-                "entering",
-                Following.shared(1),
-                "CREATE TABLE t (id int PRIMARY KEY, live bool NOT NULL, body text STORAGE EXTERNAL, n int)",
-                "CREATE UNIQUE INDEX t_identity ON t (id, live); ALTER TABLE t REPLICA IDENTITY USING INDEX t_identity",
-                "INSERT INTO t SELECT i, false, repeat(i::text, 3000) FROM generate_series(1, 9) i",
-                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (live)")) {
-            source.createView("entering_v", digests);
-            source.assertSame("entering_v", digests);
-            source.write(
-                    "UPDATE t SET live = true WHERE id < 3",
-                    "BEGIN; SAVEPOINT s; UPDATE t SET live = true WHERE id = 3; COMMIT");
-            source.assertSame("entering_v", digests);
-
-            // The rows have been written again by the time that their entering is decoded.
-            behindAPause(
-                    source,
-                    "UPDATE t SET live = true, n = 1 WHERE id IN (4, 5)",
-                    "UPDATE t SET n = 2 WHERE id = 4",
-                    "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 5; COMMIT");
-            source.assertSame("entering_v", digests);
-            assertThat(source.copies()).isEmpty();
-
-            // The row that has the key now is not the one that entered with it.
-            behindAPause(
-                    source,
-                    "UPDATE t SET live = true WHERE id = 6",
-                    "UPDATE t SET id = 10 WHERE id = 6; INSERT INTO t VALUES (6, true, 'another')");
-            source.assertSame("entering_v", digests);
-
-            // The value that it entered with is gone, so no frontier may have it without the later one.
-            int copies = source.copies().size();
-            behindAPause(source, "UPDATE t SET live = true WHERE id = 7", "UPDATE t SET body = 'later' WHERE id = 7");
-            source.assertSame("entering_v", digests);
-            assertThat(source.copies()).hasSize(copies + 1);
-
-            // Nor may the log of changes, if its own transaction has overwritten it.
-            source.write("UPDATE t SET live = true WHERE id = 8; UPDATE t SET body = 'later' WHERE id = 8");
-            source.assertSame("entering_v", digests);
-            assertThat(source.copies()).hasSize(copies + 2);
-        }
-    }
-
-    private static void behindAPause(Following source, String... transactions) {
-        source.servers.cut();
-        try {
-            source.write(transactions);
-            source.awaitStandby();
-        } finally {
-            source.servers.heal();
-        }
-    }
-
-    @Test
     void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
         try (Following source = Following.prepare(
                 "unsent",

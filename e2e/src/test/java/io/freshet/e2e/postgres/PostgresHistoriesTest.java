@@ -2,6 +2,7 @@ package io.freshet.e2e.postgres;
 
 import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
@@ -154,6 +155,40 @@ class PostgresHistoriesTest {
         }
     }
 
+    /** No commit has been taken, and the stream never passes the primary's new run. */
+    @Test
+    void aStandbyThatSticksAfterTheFirstSnapshotCanBeReplacedAfterItsPrimaryHasRestarted() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.start("stuck", servers, TABLE)) {
+            source.createView("stuck_v", ALL);
+            source.assertSame("stuck_v", ALL);
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
+            servers.primary().stop("immediate");
+            servers.primary().startAgain();
+            TestCluster.await(
+                    "the primary's log is compared",
+                    () -> Following.logs().anyMatch(line -> line.contains("has the history of source stuck")));
+            PostgresServer fresh = servers.addStandby("fresh");
+            run("ALTER SOURCE stuck SET (primary '%s', standby '%s')"
+                    .formatted(servers.url(servers.primary(), "stuck"), servers.url(fresh, "stuck")));
+            insertAndCheck(source, 2);
+        }
+    }
+
+    @Test
+    void aReadWaitsForAFirstSnapshotThatCannotStartYet() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("unstarted", servers)) {
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
+            source.write(TABLE);
+            run(servers.createSource("unstarted"));
+            assertThatThrownBy(() -> run("SET statement_timeout = '7s'", "TABLE unstarted.t"))
+                    .hasMessageStartingWith("57014");
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");
+            assertThat(run("TABLE unstarted.t")).containsExactly("1");
+        }
+    }
+
     @Test
     void preparedDdlThatHasNotCommittedHoldsNothingUp() {
         try (PostgresCluster servers = new PostgresCluster("max_prepared_transactions = 5");
@@ -169,30 +204,24 @@ class PostgresHistoriesTest {
     }
 
     @Test
-    void viewsAreFilledAgainWhenAllCaptureNodesComeBackOldOrEmpty(@TempDir Path saved) throws IOException {
+    void viewsAreFilledAgainWhenAllCaptureNodesComeBackOldOrEmpty(@TempDir Path saved, @TempDir Path savedLater)
+            throws IOException {
         try (TestCluster freshet = TestCluster.start(List.of());
-                Following source = Following.prepare("forgotten", Following.shared(0), TABLE)) {
+                PostgresCluster servers = new PostgresCluster()) {
+            Following source = Following.prepare("forgotten", servers, TABLE);
+            servers.standby().stop("fast");
             freshet.psql(
                             source.servers.createSourceOnPrimary("forgotten"),
                             "CREATE MATERIALIZED VIEW v AS SELECT * FROM forgotten.t")
                     .succeeded();
             assertThat(read(freshet, source)).containsExactly("1");
-            CAPTURE_NODES.forEach(freshet::kill);
-            for (String node : CAPTURE_NODES) {
-                FileTrees.copy(freshet.dir().resolve(node), saved.resolve(node));
-            }
+            save(freshet, saved);
             startCaptureNodes(freshet);
             source.write("INSERT INTO t VALUES (2)");
             assertThat(read(freshet, source)).containsExactly("1", "2");
 
             for (boolean old : List.of(true, false)) {
-                CAPTURE_NODES.forEach(freshet::kill);
-                for (String node : CAPTURE_NODES) {
-                    FileTrees.delete(freshet.dir().resolve(node));
-                    if (old) {
-                        FileTrees.copy(saved.resolve(node), freshet.dir().resolve(node));
-                    }
-                }
+                putBack(freshet, saved, old);
                 source.write(
                         "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots WHERE database = 'forgotten'",
                         "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots WHERE database = 'forgotten'",
@@ -200,7 +229,46 @@ class PostgresHistoriesTest {
                 startCaptureNodes(freshet);
                 assertThat(read(freshet, source)).isEqualTo(source.query(source.primary, "TABLE t"));
             }
-            freshet.psql("DROP SOURCE forgotten CASCADE").succeeded();
+            comeBackOldBesideAServerThatIsAsOld(freshet, source, savedLater);
+        }
+    }
+
+    /** The slot can continue the old log, and the server has its last commit. Only the views know of a later one. */
+    private static void comeBackOldBesideAServerThatIsAsOld(TestCluster freshet, Following source, Path saved)
+            throws IOException {
+        save(freshet, saved);
+        source.primary.stop("fast");
+        source.primary.saveFiles();
+        source.primary.startAgain();
+        startCaptureNodes(freshet);
+        source.write("INSERT INTO t VALUES (3)");
+        assertThat(read(freshet, source)).contains("3");
+
+        putBack(freshet, saved, true);
+        source.primary.stop("immediate");
+        source.primary.restoreFiles();
+        source.primary.startAgain();
+        source.write(
+                "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100)) FROM generate_series(1, 10000)",
+                "INSERT INTO t VALUES (4)");
+        startCaptureNodes(freshet);
+        assertThat(read(freshet, source)).isEqualTo(source.query(source.primary, "TABLE t"));
+    }
+
+    private static void save(TestCluster freshet, Path saved) throws IOException {
+        CAPTURE_NODES.forEach(freshet::kill);
+        for (String node : CAPTURE_NODES) {
+            FileTrees.copy(freshet.dir().resolve(node), saved.resolve(node));
+        }
+    }
+
+    private static void putBack(TestCluster freshet, Path saved, boolean old) throws IOException {
+        CAPTURE_NODES.forEach(freshet::kill);
+        for (String node : CAPTURE_NODES) {
+            FileTrees.delete(freshet.dir().resolve(node));
+            if (old) {
+                FileTrees.copy(saved.resolve(node), freshet.dir().resolve(node));
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import io.freshet.e2e.postgres.RandomSteps.Scope;
 import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresServer;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -24,11 +25,14 @@ import org.junit.jupiter.api.Test;
  * table's trouble stays with it. A round's number fixes its statements, its publication and its outages, but not its timing.
  *
  * <p>{@code -Dsequences=N} runs more of them, {@code -Dsequences.first=S} starts at another seed, and {@code
- * -Dsequences.lanes=L} is how many PostgreSQL clusters run at once.
+ * -Dsequences.lanes=L} is how many PostgreSQL clusters run at once. With {@code -Dsequences.rest=R}, every Rth round waits for a
+ * minute after its first changes, which is long enough for the copies that they replaced to be freed.
  */
 class PostgresSequencesTest {
     private static final int IN_A_ROUND = 20;
     private static final int PHASES = 2;
+    private static final int REST_EVERY = Integer.getInteger("sequences.rest", 0);
+    private static final Duration REST = Duration.ofMinutes(1);
 
     /** How a source is set up. A round's number chooses one. */
     private record Setup(Scope scope, boolean viaRoot, boolean onPrimary) {}
@@ -73,7 +77,7 @@ class PostgresSequencesTest {
                                 round = rounds.getAndIncrement()) {
                             play(round, servers);
                         }
-                    } catch (RuntimeException | AssertionError e) {
+                    } catch (InterruptedException | RuntimeException | AssertionError e) {
                         failures.add(e);
                     }
                 });
@@ -85,7 +89,7 @@ class PostgresSequencesTest {
         assertThat(tally).containsKeys("(views equal)", "(views rightly failed)");
     }
 
-    private void play(long round, PostgresCluster servers) {
+    private void play(long round, PostgresCluster servers) throws InterruptedException {
         Setup setup = SETUPS.get((int) (round % SETUPS.size()));
         SplittableRandom random = new SplittableRandom(-round - 1);
         Map<Long, RandomSequence> sequences = new ConcurrentSkipListMap<>();
@@ -99,6 +103,10 @@ class PostgresSequencesTest {
                 tally.merge("(outage " + outage + ")", 1, Integer::sum);
                 during(outage, source, setup, () -> each(sequences, RandomSequence::change));
                 each(sequences, RandomSequence::compare);
+                if (phase == 0 && REST_EVERY > 0 && round % REST_EVERY == 0) {
+                    tally.merge("(rests)", 1, Integer::sum);
+                    Thread.sleep(REST);
+                }
             }
             // Any other DDL in the source would have Freshet skip the same frontiers.
             during(Outage.REPLAY_PAUSED, source, setup, () -> each(sequences, RandomSequence::visit));

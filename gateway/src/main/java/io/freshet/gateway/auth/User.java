@@ -4,12 +4,11 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
+import io.freshet.postgres.log.Confidential;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A client that has logged in. What it may do is looked up each time, so a REVOKE needs no new login. */
@@ -80,19 +79,9 @@ public record User(long role, String name) {
                 .toList();
     }
 
-    /** A reason for a stall, as the user may see it. Only a superuser learns where PostgreSQL's servers are. */
+    /** A reason for a stall, as the user may see it. */
     public String sees(Catalog catalog, String reason) {
-        if (isSuperuser(catalog)) {
-            return reason;
-        }
-        String shown = reason;
-        for (SourceDef source : catalog.followed()) {
-            for (SourceDef.Server server : source.servers()) {
-                shown = shown.replaceAll(
-                        "(?<![\\w.-])" + Pattern.quote(server.host()) + "(:\\d+)?(?![\\w-]|\\.\\w)", "[server]");
-            }
-        }
-        return shown;
+        return isSuperuser(catalog) ? Confidential.shown(reason) : Confidential.hidden(reason);
     }
 
     public static SqlException denied(String what) {

@@ -2,6 +2,7 @@ package io.freshet.gateway.monitor;
 
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.system.ViewState;
+import io.freshet.postgres.log.Confidential;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,7 +62,7 @@ final class Diary {
 
     /** The cause of a failure may quote a row. */
     private static String withoutCause(@Nullable String reason) {
-        return String.valueOf(reason).replaceFirst("(?s), because .*", "");
+        return Confidential.shown(String.valueOf(reason)).replaceFirst("(?s), because .*", "");
     }
 
     private static List<String> names(Stream<NodeState> nodes) {

@@ -44,17 +44,18 @@ public record SourceState(
 
     /** Only a superuser learns where PostgreSQL's servers are. */
     SourceState seenBy(User user, Catalog catalog) {
-        if (capture == null || user.isSuperuser(catalog)) {
+        if (capture == null) {
             return this;
         }
         String trouble = capture.trouble == null ? null : user.sees(catalog, capture.trouble);
+        String server = user.isSuperuser(catalog) ? capture.server : null;
         return new SourceState(
                 name,
                 head,
                 rate,
                 reachable,
                 replicas,
-                new Capture(capture.state, trouble, null, capture.behindBytes, capture.slotBytes));
+                new Capture(capture.state, trouble, server, capture.behindBytes, capture.slotBytes));
     }
 
     /** A PostgreSQL source, whose status is null if the capture nodes don't answer. */

@@ -87,7 +87,9 @@ public final class Snapshot implements AutoCloseable {
             return false;
         }
         SourceStatus status = cluster.capture(followed).status();
-        if (status != null && status.state() == SourceStatus.State.SNAPSHOTTING) {
+        SourceStatus.State state = status == null ? SourceStatus.State.WAITING : status.state();
+        boolean isNew = !cluster.controller().heads().has(source);
+        if (state == SourceStatus.State.SNAPSHOTTING || (isNew && state != SourceStatus.State.STOPPED)) {
             waitingSinceNanos = cluster.env().nanoTime();
         }
         return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();

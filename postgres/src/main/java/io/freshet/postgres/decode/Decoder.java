@@ -133,7 +133,7 @@ final class Decoder implements Senders.Findings {
                 end,
                 outbox.decoded());
         if (!entrants.isEmpty()) {
-            entrants.onCommit(xid, commitStart);
+            entrants.onCommit(mark);
             entrants.giveUpTo(end);
         }
         if (taken) {
@@ -167,7 +167,7 @@ final class Decoder implements Senders.Findings {
         }
         EditEncoder encoder = sender.encoder();
         if (type != 'I' && encoder != null && !entrants.isEmpty()) {
-            entrants.onChange(encoder, new Change(oid, old, newFields, xid, commitStart));
+            entrants.onChange(encoder, new Change(oid, old, newFields, xid, commitStart), type == 'D');
         }
         if (type == 'I' && encoder != null && newFields.hasUnchanged()) {
             enter(sender.table(), encoder, new Change(oid, null, newFields, xid, commitStart));

@@ -14,6 +14,7 @@ import io.freshet.postgres.log.Edits;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class EditEncoder {
     private final Fields line = new Fields();
     private final int[] widestValues;
     private long widestRow;
+    private int widestUnsent;
     private boolean surprised;
 
     public EditEncoder(TableDef table, List<String> fieldNames) {
@@ -72,7 +74,22 @@ public final class EditEncoder {
 
     /** The size of a row with the biggest value so far in each column, which updates may have put together. */
     int widestRow() {
-        return (int) Math.min(widestRow, Edits.MOST_ROW_BYTES);
+        return (int) Math.min(widestRow + widestUnsent, Edits.MOST_ROW_BYTES);
+    }
+
+    /** A row may be given values of this size that the stream has not sent. */
+    void expectUnsent(int bytes) {
+        widestUnsent = Math.max(widestUnsent, bytes);
+    }
+
+    /** The places of the columns that an update has left alone, and not sent. */
+    BitSet unchangedPlaces(Fields fields) {
+        BitSet places = new BitSet();
+        for (int place = 0; place < fieldOfPlace.length && fields.count() == fieldCount; place++) {
+            places.set(
+                    place, fieldOfPlace[place] != NOT_SENT && fields.length(fieldOfPlace[place]) == Fields.UNCHANGED);
+        }
+        return places;
     }
 
     /** Whether a row since the last call could not have come from the table as it is described. */

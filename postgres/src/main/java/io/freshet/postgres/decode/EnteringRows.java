@@ -9,6 +9,7 @@ import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.WalFiles;
+import io.freshet.postgres.server.WalPages;
 import io.freshet.source.log.Changes;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the decoded server about the rows of {@link Entrants}. An error, like a missing row, is no answer. */
+/** Asks the decoded server about the rows of {@link Entrants}. An error is no answer. */
 public final class EnteringRows {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(2);
@@ -32,10 +33,15 @@ public final class EnteringRows {
     /**
      * A row as its table has it now.
      *
+     * @param row null if none has that key
      * @param writer the transaction or savepoint that wrote it last
      * @param position how far the server had come by then
      */
-    record Found(Slice row, int writer, long position) {}
+    record Found(@Nullable Slice row, int writer, long position) {
+        int bytes() {
+            return row == null ? 0 : row.length();
+        }
+    }
 
     private interface Question<T> {
         Optional<T> ask() throws SQLException, InterruptedException;
@@ -44,6 +50,7 @@ public final class EnteringRows {
     private final Sessions sessions;
     private final SourceDef.Server server;
     private @Nullable Session session;
+    private WalPages pages = new WalPages(1, 1);
     private long restedAtNanos = System.nanoTime();
 
     /** The caller closes the sessions. */
@@ -58,6 +65,7 @@ public final class EnteringRows {
             if (session == null) {
                 session = sessions.open(server, TIMEOUT);
                 session.execute(LIMITS);
+                pages = WalPages.of(session);
             }
             // A primary sends a commit before it shows it.
             for (int polls = 0; !session.visibility().hadEnded(xid); polls++) {
@@ -106,7 +114,7 @@ public final class EnteringRows {
         }
     }
 
-    private static Optional<Found> read(Session session, Followed table, Map<String, String> key) throws SQLException {
+    private Optional<Found> read(Session session, Followed table, Map<String, String> key) throws SQLException {
         // The first comparison finds the row by its index, and the second tells it from those that only equal it.
         String hasKey = key.entrySet().stream()
                 .map(part -> "%1$s = %2$s AND concat(%1$s) = %2$s COLLATE \"C\""
@@ -115,7 +123,7 @@ public final class EnteringRows {
         List<Long> writers =
                 session.all("SELECT xmin FROM " + table.published().from() + " WHERE " + hasKey, row -> row.getLong(1));
         if (writers.size() != 1) {
-            return Optional.empty();
+            return Optional.of(new Found(null, 0, position(session)));
         }
         EditEncoder encoder = new EditEncoder(table.table(), table.columnNames());
         RowBuilder inserts = new RowBuilder();
@@ -129,7 +137,14 @@ public final class EnteringRows {
                 : Optional.of(new Found(
                         Check.notNull(insert.newRow(), "the row"),
                         writers.getFirst().intValue(),
-                        session.position()));
+                        position(session)));
+    }
+
+    /** A primary shows an asynchronous commit before it has flushed it. */
+    private long position(Session session) throws SQLException {
+        return pages.endOfRecords(session.one(
+                "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0'",
+                row -> row.getLong(1)));
     }
 
     private static boolean hasItsColumnsNames(Session session, Layout.Table table) throws SQLException {

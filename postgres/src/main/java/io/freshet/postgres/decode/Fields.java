@@ -4,7 +4,6 @@ import io.freshet.postgres.server.CodePage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one row as the server sent them. It is reused, and its bytes are the caller's. */
@@ -67,14 +66,6 @@ final class Fields {
 
     boolean hasUnchanged() {
         return lengths.contains(UNCHANGED);
-    }
-
-    BitSet unchanged() {
-        BitSet fields = new BitSet();
-        for (int field = 0; field < count(); field++) {
-            fields.set(field, length(field) == UNCHANGED);
-        }
-        return fields;
     }
 
     byte[] data() {

@@ -1,9 +1,12 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Edits;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
+import io.freshet.source.log.Changes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -12,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +45,9 @@ public final class Outbox {
     /** A transaction did something to a table that its edits don't say. */
     public record Doubt(long tableId, long committed, String reason) implements Item {}
 
+    /** A row has a value that is not known, at the positions after the one and up to the other. */
+    public record Gap(long after, long upto) implements Item {}
+
     /** A transaction wrote to a relation that is not described. */
     public record Stranger() implements Item {}
 
@@ -47,7 +55,7 @@ public final class Outbox {
     public record Description(int xid) implements Item {}
 
     /**
-     * Holds back the transaction that is being decoded, and all after it, until it is known whether to doubt it.
+     * Holds back the transaction that is being decoded, and all after it, until one of its inserts can be completed.
      *
      * @param after the items before it come this far
      */
@@ -81,8 +89,11 @@ public final class Outbox {
     /** Oldest first, each with the number of items that had ever been added before it. */
     private final SequencedMap<Pending, Long> held = new LinkedHashMap<>();
 
-    /** The doubts of those that were not sound. They go with the next batch, which is no later than that of their transactions. */
-    private final List<Doubt> doubts = new ArrayList<>();
+    /** What those have turned out to need. It goes with the next batch, which is no later than that of their transactions. */
+    private final List<Item> warnings = new ArrayList<>();
+
+    /** The whole rows of those that have been released, by their numbers, which is the order of their inserts. */
+    private final SortedMap<Long, Slice> completions = new TreeMap<>();
 
     private long itemsTaken;
     private long holds;
@@ -103,7 +114,8 @@ public final class Outbox {
         closeCommits();
         items.clear();
         held.clear();
-        doubts.clear();
+        warnings.clear();
+        completions.clear();
         bytes = 0;
         decoded = head;
         itemised = head;
@@ -144,12 +156,17 @@ public final class Outbox {
         woken = false;
         List<Item> taken = items.subList(
                 0, held.isEmpty() ? items.size() : (int) (held.firstEntry().getValue() - itemsTaken));
-        Batch batch =
-                new Batch(Stream.<Item>concat(doubts.stream(), taken.stream()).toList(), upto, ticket, awaitsLook);
+        Batch batch = new Batch(
+                Stream.concat(warnings.stream(), taken.stream().map(this::completed))
+                        .toList(),
+                upto,
+                ticket,
+                awaitsLook);
         itemsTaken += taken.size();
         taken.clear();
-        doubts.clear();
-        bytes = items.stream().mapToLong(Outbox::bytesOf).sum();
+        warnings.clear();
+        bytes = items.stream().mapToLong(Outbox::bytesOf).sum()
+                + completions.values().stream().mapToLong(Slice::length).sum();
         notifyAll();
         return batch;
     }
@@ -165,10 +182,12 @@ public final class Outbox {
         return pending;
     }
 
-    synchronized void release(Pending pending, boolean sound) {
+    synchronized void release(Pending pending, Slice row, @Nullable Item warning) {
         held.remove(pending);
-        if (!sound) {
-            doubts.add(pending.doubt());
+        completions.put(pending.number(), row);
+        bytes += row.length();
+        if (warning != null) {
+            warnings.add(warning);
         }
         wakeIfDue();
     }
@@ -248,6 +267,33 @@ public final class Outbox {
             ends.clear();
             edits.clear();
             oldRowBytes = 0;
+        }
+    }
+
+    private Item completed(Item item) {
+        if (completions.isEmpty()) {
+            return item;
+        }
+        return switch (item) {
+            case Whole(Command.Commits commits) -> new Whole(commits.rewritten((from, _, out) -> complete(from, out)));
+            case Piece(byte[] from, long committed) -> {
+                RowBuilder out = new RowBuilder();
+                complete(Changes.of(from), out);
+                yield new Piece(out.toBytes(), committed);
+            }
+            default -> item;
+        };
+    }
+
+    private void complete(Changes from, RowBuilder out) {
+        while (from.next()) {
+            Slice row = from.newRow();
+            if (row != null
+                    && from.oldRow() == null
+                    && !Edits.unchangedPlaces(row).isEmpty()) {
+                row = completions.remove(completions.firstKey());
+            }
+            Changes.append(out, from.tableId(), from.key(), from.oldRow(), row);
         }
     }
 

@@ -9,6 +9,8 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.postgres.log.Confidential;
+import io.freshet.postgres.log.Standing;
 import io.freshet.sql.bind.Replanner;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,9 +22,12 @@ import java.util.concurrent.ExecutionException;
 
 /** Keeps Freshet's catalog in step with the log's {@link Ledger}, and the views with the tables. */
 record CatalogSync(SourceDef source, ControllerClient controller) {
+    static final String FORGOTTEN = "the capture nodes have forgotten what views have shown";
+
     private static final Duration POLL = Duration.ofMillis(5);
     private static final Duration RETRY = Duration.ofMillis(25);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final String UNREACHABLE = "the controller can't be reached";
     /** What a change is refused with when a statement has come between its planning and its commit. */
     private static final Set<SqlState> RACES =
             EnumSet.of(SqlState.SERIALIZATION_FAILURE, SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
@@ -43,11 +48,16 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
     /** The furthest position of the source that any view may have reached, or 0. */
     long shown() throws Stall, InterruptedException {
         if (!controller.isConnected()) {
-            throw Stall.waiting("the controller can't be reached");
+            throw Stall.waiting(UNREACHABLE);
         }
         confirm();
         Frontier heads = controller.heads();
         return heads.has(source.name()) ? heads.position(source.name()) : 0;
+    }
+
+    /** Whether the controller knows of positions or tables that the log has lost, as on old folders. */
+    boolean isAheadOf(Standing log) throws Stall, InterruptedException {
+        return log.head() < shown() || Ledger.of(log).map(Ledger::revision).orElse(0L) < latest().revisionOf(source);
     }
 
     /** The catalog as this node last heard of it. */
@@ -107,7 +117,10 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
     }
 
     private static Stall stallFor(ExecutionException failure) {
-        return Stall.waiting(String.valueOf(
-                failure.getCause() == null ? failure : failure.getCause().getMessage()));
+        Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+        return cause instanceof SqlException refusal && refusal.state() == SqlState.CANNOT_CONNECT_NOW
+                ? Stall.waiting(UNREACHABLE)
+                : Stall.waiting("its tables can't be changed in the catalog ("
+                        + Confidential.mark(String.valueOf(cause.getMessage())) + ")");
     }
 }

@@ -1,5 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.core.Check;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
@@ -9,10 +12,12 @@ import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Proves that servers still have the history that the log has taken, where no stream can: when the slot is gone, or a
@@ -20,85 +25,155 @@ import java.util.stream.Stream;
  * seen with its history. Any other must show the last commit in its log files, or a slot that was saved after it.
  */
 final class Continuity {
+    private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration RECENTLY = Duration.ofSeconds(1);
 
     private final Workbench bench;
     private final Sessions sessions;
+    private final SourceDef.Server server;
+    private final LogComparer logs;
+
     /** The runs of primaries whose log files have been searched. */
     private final Set<Long> searched = new HashSet<>();
 
-    /** Runs that count as seen once the stream has passed {@link #candidatesAt}, which a stranded standby never does. */
-    private List<Long> candidates = List.of();
-
-    private long candidatesAt;
-
-    Continuity(Workbench bench, Sessions sessions) {
+    /** @param server the one that is read */
+    Continuity(Workbench bench, Sessions sessions, SourceDef.Server server) {
         this.bench = bench;
         this.sessions = sessions;
+        this.server = server;
+        this.logs = new LogComparer(sessions, bench.servers());
     }
 
-    /** Returns only if a new snapshot of this server would hide no loss of commits. */
-    void requireFor(Session control) throws SQLException, Stall, InterruptedException {
+    /**
+     * Returns only if a new snapshot of the server would hide no loss of commits.
+     *
+     * @return its primary, if it has been shown to follow that
+     */
+    List<Sighting> requireFor(Session control) throws SQLException, Stall, InterruptedException {
         Standing log = bench.log().flush();
+        Survey survey = bench.servers().ask(PATIENCE);
+        Sighting own = own(survey, control);
+        List<Sighting> primary = survey.answering().stream()
+                .filter(seen -> seen.equals(survey.primary()) && !seen.equals(own))
+                .toList();
+        List<Sighting> followed = primary.stream()
+                .filter(seen -> seen.timeline().equals(own.timeline()) && logs.shared(own, own.position(), seen) > 0)
+                .toList();
+        if (survey.isStranded(own)) {
+            throw Stall.waiting(own + " does not follow the primary");
+        }
         Origin origin = log.origin();
         // An earlier release kept no evidence.
         if (origin == null || origin.resyncs() != bench.source().resyncs() || origin.ledger() == null) {
-            return;
+            return followed;
         }
-        long run = control.startedAt();
-        Survey survey = bench.servers().ask(PATIENCE);
-        boolean proven = false;
-        for (Sighting seen : survey.answering()) {
-            if (seen.startedAt() == run || seen.equals(survey.primary())) {
-                proven |= origin.hasSeen(seen.startedAt()) || hasLastCommit(seen, log) || hasLaterSlot(seen, log);
-            }
+        boolean primaryProves = !primary.isEmpty() && proves(primary.getFirst(), origin, log);
+        if (proves(own, origin, log) || (primaryProves && !followed.isEmpty())) {
+            return followed;
         }
-        if (!proven) {
-            String message = "the server has restarted and has neither the source's slot nor the log at position "
-                    + log.lastCommit()
-                    + ", so it may have been restored from an older copy. To accept it as it is, run "
-                    + Survey.resync(bench.source());
-            throw survey.silences().isEmpty() ? Stall.stoppedForGood(message) : Stall.stopped(message);
+        if (primaryProves) {
+            throw Stall.waiting(own + " has yet to replay as far as the primary keeps its log");
+        }
+        String message = "the server has restarted and has neither the source's slot nor the log at position "
+                + log.lastCommit() + ", so it may have been restored from an older copy. To accept it as it is, run "
+                + Survey.resync(bench.source());
+        throw survey.silences().isEmpty() ? Stall.stoppedForGood(message) : Stall.stopped(message);
+    }
+
+    /** A stream proves that its server has the last commit, but says nothing of DDL since. Throws if views have shown that. */
+    boolean hasLastAlteration(Session control) throws SQLException, Stall {
+        Standing log = bench.log().standing();
+        boolean isKnown = Ledger.shownIn(log).isPresent()
+                && Check.notNull(log.origin(), "the origin").hasSeen(control.startedAt());
+        return isKnown
+                || Ledger.of(log).map(Ledger::altered).isEmpty()
+                || hasLastAlteration(own(bench.servers().within(PATIENCE), control), log);
+    }
+
+    /** What a later run of a server must show, to have the DDL that has committed by this position. */
+    Ledger.Alteration alterationBy(long position) {
+        Sighting own = bench.servers().within(PATIENCE).from(server).orElse(null);
+        try {
+            return new Ledger.Alteration(position, own == null ? null : logs.digestBefore(own, position));
+        } catch (SQLException e) {
+            return new Ledger.Alteration(position, null);
         }
     }
 
     /** The runs that the log should add to those it has seen, now that the stream has come this far. */
     List<Long> newlySeen(Origin origin, long head) throws Stall {
         Survey survey = bench.servers().within(RECENTLY);
-        List<Sighting> unseen = survey.answering().stream()
-                .filter(seen -> !origin.hasSeen(seen.startedAt())
-                        && seen.timeline().equals(origin.timeline())
-                        && !seen.history().isRivalOf(origin.history()))
-                .toList();
-        for (Sighting seen : unseen) {
-            if (seen.equals(survey.primary()) && searched.add(seen.startedAt()) && mayShowLastCommit(seen)) {
-                return List.of(seen.startedAt());
+        Sighting own = survey.from(server)
+                .filter(seen -> origin.hasSeen(seen.startedAt()))
+                .orElse(null);
+        List<Long> runs = new ArrayList<>();
+        for (Sighting seen : survey.answering()) {
+            if (own == null
+                    || origin.hasSeen(seen.startedAt())
+                    || !seen.timeline().equals(origin.timeline())
+                    || seen.history().isRivalOf(origin.history())) {
+                continue;
+            }
+            if (logs.shared(own, head, seen) > 0) {
+                LOG.info(
+                        "Server {} has the history of source {}",
+                        seen.server(),
+                        bench.source().name());
+                runs.add(seen.startedAt());
+            } else if (seen.equals(survey.primary()) && searched.add(seen.startedAt())) {
+                stopIfErased(seen);
             }
         }
-        if (!candidates.isEmpty() && head <= candidatesAt) {
-            return List.of();
-        }
-        List<Long> passed =
-                candidates.stream().filter(run -> !origin.hasSeen(run)).toList();
-        candidates = unseen.stream().map(Sighting::startedAt).toList();
-        candidatesAt = Stream.concat(
-                        Stream.of(head), survey.answering().stream().map(Sighting::position))
-                .reduce(0L, Math::max);
-        return passed;
+        return runs;
     }
 
-    private boolean mayShowLastCommit(Sighting primary) throws Stall {
+    private Sighting own(Survey survey, Session control) throws SQLException, Stall {
+        long run = control.startedAt();
+        return survey.from(server)
+                .filter(seen -> seen.startedAt() == run)
+                .orElseThrow(() -> Stall.waiting(Confidential.mark(server) + " does not answer"));
+    }
+
+    /** A server that has recycled that part of its log has neither an earlier slot nor an earlier commit to show. */
+    private boolean hasLastAlteration(Sighting seen, Standing log) throws SQLException, Stall {
+        Ledger.Alteration last = Ledger.of(log).map(Ledger::altered).orElse(null);
+        if (last == null || last.digest() == null) {
+            return true;
+        }
+        boolean shown = Ledger.shownIn(log).isPresent();
         try {
-            return hasLastCommit(primary, bench.log().standing());
+            Long digest = logs.digestBefore(seen, last.position());
+            if (digest == null ? shown && seen.standby() : digest.equals(last.digest())) {
+                return true;
+            }
+        } catch (SQLException e) {
+            if (Sessions.isOutage(e)) {
+                throw e;
+            }
+            return true;
+        }
+        if (shown) {
+            throw Survey.erased(bench.source(), log);
+        }
+        return false;
+    }
+
+    private boolean proves(Sighting seen, Origin origin, Standing log) throws SQLException, Stall {
+        return origin.hasSeen(seen.startedAt()) || hasLastCommit(seen, log) || hasLaterSlot(seen, log);
+    }
+
+    private void stopIfErased(Sighting primary) throws Stall {
+        try {
+            hasLastCommit(primary, bench.log().standing());
         } catch (SQLException e) {
             // The stream does not need this server, and the next snapshot asks again.
-            return false;
         }
     }
 
-    /** Throws if it is known not to. */
+    /** Throws if it is known not to have that, or the DDL that has been shown since. */
     private boolean hasLastCommit(Sighting seen, Standing log) throws SQLException, Stall {
+        hasLastAlteration(seen, log);
         Mark mark = log.mark();
         Session session = sessions.openForReplication(seen.server(), PATIENCE);
         try {

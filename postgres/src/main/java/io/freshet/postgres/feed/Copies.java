@@ -1,6 +1,5 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
@@ -8,6 +7,7 @@ import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.source.log.Changes;
 import java.sql.SQLException;
@@ -92,7 +92,11 @@ final class Copies implements AutoCloseable {
         for (Followed table : tables.values()) {
             if (!backlogs.containsKey(table.id())) {
                 empty(table);
-                backlogs.put(table.id(), new Backlog(bench.env().disk(), bench.env().config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2));
+                backlogs.put(
+                        table.id(),
+                        new Backlog(
+                                bench.env().disk(),
+                                bench.env().config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2));
             }
         }
     }

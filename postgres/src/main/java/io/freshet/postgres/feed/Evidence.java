@@ -7,6 +7,7 @@ import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * and undone in between, so it goes by what can't be undone: stamps, file numbers and the count of columns ever made.
  */
 final class Evidence {
+    static final String REWRITTEN = "its rows were rewritten";
+
     private Evidence() {}
 
     /**
@@ -32,8 +35,24 @@ final class Evidence {
         return leaves != null ? leaves : doubtOfColumns(old, now);
     }
 
-    /** The column's value in the rows that are older than it, if Freshet's type can hold that. */
+    /**
+     * Whether a table that is not in doubt may be kept only if the stream truncates it. With no TOAST table, enough moves
+     * between tablespaces make a rewrite look like that.
+     */
+    static boolean needsTruncation(Layout.Table old, Layout.Table now) {
+        return now.leaves().stream()
+                .anyMatch(leaf -> leaf.storage().toast() == 0
+                        && old.leaf(leaf.oid())
+                                .filter(was ->
+                                        was.storage().file() != leaf.storage().file())
+                                .isPresent());
+    }
+
+    /** The column's value in the rows that are older than it, if they all have one that Freshet's type can hold. */
     static Optional<Datum> backfillOf(Layout.Column column) {
+        if (column.differsByLeaf() != null) {
+            return Optional.empty();
+        }
         try {
             String text = column.inOlderRows();
             return Optional.of(
@@ -61,8 +80,8 @@ final class Evidence {
             }
             // A partition's TRUNCATE may not be sent.
             if (leaf.storage().file() != was.storage().file()
-                    && (now.partitioned() || mayBeAltered(was.storage(), leaf.storage()))) {
-                return "its rows were rewritten";
+                    && (now.partitioned() || mayBeAltered(old, was.storage(), now, leaf.storage()))) {
+                return REWRITTEN;
             }
         }
         return now.leaves().stream().allMatch(leaf -> old.leaf(leaf.oid()).isPresent() || isEmpty.test(leaf.oid()))
@@ -71,8 +90,16 @@ final class Evidence {
     }
 
     /** A rewrite by ALTER TABLE can change values, or end a time in which no change was logged. */
-    private static boolean mayBeAltered(Layout.Storage old, Layout.Storage now) {
-        return now.toast() != old.toast() || (now.toast() == 0 && !now.truncatedLast());
+    private static boolean mayBeAltered(Layout.Table old, Layout.Storage was, Layout.Table now, Layout.Storage is) {
+        return is.toast() != was.toast()
+                || (is.toast() == 0
+                        && !(is.truncatedLast()
+                                && Objects.equals(is.tablespace(), was.tablespace())
+                                && stampsOfColumns(now).equals(stampsOfColumns(old))));
+    }
+
+    private static List<String> stampsOfColumns(Layout.Table table) {
+        return table.columns().stream().map(Layout.Column::stamp).toList();
     }
 
     private static @Nullable String doubtOfColumns(Layout.Table old, Layout.Table now) {

@@ -39,7 +39,7 @@ final class Follower {
         this.source = bench.source();
         this.sessions = sessions;
         this.server = server;
-        this.continuity = new Continuity(bench, sessions);
+        this.continuity = new Continuity(bench, sessions, server);
     }
 
     /** Returns why it ended. */
@@ -50,14 +50,14 @@ final class Follower {
         bench.leftOut().accept(watch.publication().leftOut());
         String reason = snapshotReason != null
                 ? snapshotReason
-                : reasonForSnapshot(watch.publication().layout());
+                : reasonForSnapshot(watch.publication().layout(), control);
         if (reason != null) {
-            continuity.requireFor(control);
+            List<Sighting> kin = continuity.requireFor(control);
             LOG.info("Taking a snapshot of source {} from {}, because {}", source.name(), server, reason);
-            new Snapshot(bench, sessions, server).take(control, watch);
+            new Snapshot(bench, sessions, server).take(control, watch, kin);
         }
         try (Copies copies = new Copies(bench, server)) {
-            TableKeeper keeper = new TableKeeper(bench, control, copies);
+            TableKeeper keeper = new TableKeeper(bench, control, copies, continuity);
             Standing log = bench.log().standing();
             if (log.misfitTable() != null
                     && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {
@@ -111,13 +111,13 @@ final class Follower {
         }
     }
 
-    private @Nullable String reasonForSnapshot(Layout layout) {
+    private @Nullable String reasonForSnapshot(Layout layout, Session control) throws SQLException, Stall {
         Ledger ledger = Ledger.of(bench.log().standing()).orElse(null);
         if (ledger == null || ledger.isSuspect()) {
             return "an earlier release took its copy, which may be wrong";
         }
-        if (ledger.revision() < bench.catalog().latest().revisionOf(source)) {
-            return "the capture nodes have forgotten changes to its tables";
+        if (!continuity.hasLastAlteration(control)) {
+            return "a failover or restore erased DDL that no view had shown";
         }
         // The slot may hold changes from a time when the publication did not exist, which the server refuses to decode.
         return ledger.stamp().equals(layout.stamp()) ? null : "the publication itself was altered";

@@ -17,19 +17,30 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises whenever the tables' definitions change
  * @param stamp the publication's
  * @param edition which rules the copies were taken by; the first releases left none
+ * @param salt what new tables' and columns' identities are made with, if anything
+ * @param altered the last change of the tables since the snapshot, which no decoded commit may stand for
  */
 record Ledger(
         long revision,
         String stamp,
         List<Followed> tables,
-        @Nullable Integer edition) {
+        @Nullable Integer edition,
+        @Nullable Long salt,
+        @Nullable Alteration altered) {
+    /**
+     * DDL that had committed by a position.
+     *
+     * @param digest of the server's log just before that, if it could be read
+     */
+    record Alteration(long position, @Nullable Long digest) {}
+
     /** Raise it to have every copy taken again, after a fix of something that could make one wrong. */
     private static final Integer EDITION = 1;
 
     private static final Codec<Ledger> CODEC = Codec.of(Ledger.class);
 
-    Ledger(long revision, String stamp, List<Followed> tables) {
-        this(revision, stamp, tables, EDITION);
+    Ledger(long revision, String stamp, List<Followed> tables, @Nullable Long salt) {
+        this(revision, stamp, tables, EDITION, salt, null);
     }
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
@@ -59,7 +70,16 @@ record Ledger(
 
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
-        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition);
+        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition, salt, altered);
+    }
+
+    Ledger after(Alteration latest) {
+        return new Ledger(revision, stamp, tables, edition, salt, latest);
+    }
+
+    /** The last change of the log's tables, if views may have shown it. */
+    static Optional<Alteration> shownIn(Standing log) {
+        return of(log).map(Ledger::altered).filter(last -> last.position() <= log.head());
     }
 
     /** The position that the log must reach before every table that has been copied can be read. */

@@ -1,6 +1,7 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Histories;
@@ -67,7 +68,8 @@ final class Lookout {
 
     /** Why the server was not heard. */
     synchronized String silence() {
-        return server + " does not answer" + (failure == null ? "" : " (" + failure + ")");
+        return Confidential.mark(server) + " does not answer"
+                + (failure == null ? "" : " (" + Confidential.mark(failure) + ")");
     }
 
     /** Has the server asked at once. */

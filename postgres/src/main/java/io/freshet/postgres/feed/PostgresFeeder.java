@@ -6,6 +6,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.Feeder;
 import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.SourceStatus;
@@ -67,6 +68,7 @@ public final class PostgresFeeder implements Feeder {
     private volatile @Nullable Try current;
     private volatile boolean hasDiskRoom = true;
     private long followedAtNanos = System.nanoTime();
+    private boolean checkedAge;
 
     // The loop's own.
     private List<String> failures = List.of();
@@ -109,8 +111,7 @@ public final class PostgresFeeder implements Feeder {
         servers.lookouts().forEach(lookout -> start("lookout", lookout::watch));
         start(
                 "spares",
-                () -> new SpareSlots(watching, slot, servers, hastener)
-                        .keep(this::streamingFrom, () -> log.standing().head()));
+                () -> new SpareSlots(watching, slot, servers, hastener).keep(this::streamingFrom, log::standing));
         start("restart", () -> new RestartPoint(watching, servers).keepNear(() -> streamingFrom() != null));
         start("feed", this::feed);
     }
@@ -155,26 +156,30 @@ public final class PostgresFeeder implements Feeder {
                 LOG.info(
                         "Looking at source {} afresh, because {}",
                         bench.source().name(),
-                        follow(pause.compareTo(RETRY) >= 0));
+                        Confidential.shown(follow(pause.compareTo(RETRY) >= 0)));
                 Thread.sleep(BETWEEN_TRIES);
                 continue;
             } catch (RuntimeException e) {
                 // One source's odd server must not stop a node that hosts them all. The log's own checks are on the
                 // loop.
                 LOG.error("Following source {} failed", bench.source().name(), e);
-                stall = Stall.stopped("capture failed (" + e + ")");
+                stall = Stall.stopped("capture failed (" + Confidential.mark(e) + ")");
             } catch (Stall e) {
                 stall = e;
             } catch (SQLException e) {
                 relapses.onFailure(e);
                 stall = Stall.waiting("reading "
-                        + Check.notNull(current, "the try").server() + " failed (" + Sessions.describe(e) + ")");
+                        + Confidential.mark(Check.notNull(current, "the try").server()) + " failed ("
+                        + Confidential.mark(Sessions.describe(e)) + ")");
             }
             boolean copied = progress.state() == SourceStatus.State.SNAPSHOTTING && progress.copier() != null;
             boolean relapsed = relapses.isOnProbation(bench.log().standing().head());
             pause = progress.state() == SourceStatus.State.STREAMING && !relapsed ? FIRST_RETRY : pause;
             if (!Objects.equals(stall.getMessage(), progress.activity())) {
-                LOG.warn("Source {} can't go on: {}", bench.source().name(), stall.getMessage());
+                LOG.warn(
+                        "Source {} can't go on: {}",
+                        bench.source().name(),
+                        Confidential.shown(String.valueOf(stall.getMessage())));
             }
             if (stall.isForGood()) {
                 bench.log().append(new Command.Stop(String.valueOf(stall.getMessage())));
@@ -192,6 +197,12 @@ public final class PostgresFeeder implements Feeder {
     private String follow(boolean hasStalled) throws SQLException, Stall, InterruptedException {
         bench.log().append(new Command.Discard());
         Standing log = bench.log().flush();
+        // Old folders may come with a slot that can continue them, and would then catch up with the evidence.
+        if (!checkedAge && log.origin() != null && bench.catalog().isAheadOf(log)) {
+            bench.log().append(new Command.Invalidate(CatalogSync.FORGOTTEN));
+            log = bench.log().flush();
+        }
+        checkedAge = true;
         relapses.onTry(log.head());
         if (relapses.isSlotBroken() && log.origin() != null && log.invalid() == null) {
             bench.log().append(new Command.Invalidate("the server can't decode what its slot holds"));

@@ -5,6 +5,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
@@ -89,7 +90,7 @@ final class Pump {
         } catch (SQLException e) {
             if (UNSENDABLE.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)
                     || Sessions.describe(e).contains(TOO_LONG_TO_SEND)) {
-                throw Stall.stoppedForGood("PostgreSQL can't send a change (" + Sessions.describe(e)
+                throw Stall.stoppedForGood("PostgreSQL can't send a change (" + Confidential.mark(Sessions.describe(e))
                         + "). Mend the row, and run " + Survey.resync(source));
             }
             throw e;
@@ -99,6 +100,10 @@ final class Pump {
     /** Returns why the source must be looked at afresh. */
     String run(ChangeStream stream, long head, Continuity continuity) throws SQLException, Stall, InterruptedException {
         appended = head;
+        // The log may end within a gap that only an earlier leader knew of.
+        if (watch.publication().layout().hasFilters()) {
+            doubtThePast();
+        }
         for (boolean first = true; ; first = false) {
             bench.progress().accept(Progress.streaming(server, copies.copier()));
             Outbox.Batch batch = bench.outbox().take(first ? Duration.ZERO : PATIENCE);
@@ -151,12 +156,15 @@ final class Pump {
     private Outcome followTables(List<Outbox.Item> items, long upto) throws SQLException, Stall, InterruptedException {
         Map<Long, String> doubts = new HashMap<>();
         Set<Integer> describing = new HashSet<>();
+        Set<Long> truncated = new HashSet<>();
         boolean strangers = false;
         for (Outbox.Item item : items) {
             if (item instanceof Outbox.Doubt doubt && keeper.has(doubt.tableId()) && !copies.has(doubt.tableId())) {
                 doubts.put(doubt.tableId(), doubt.reason());
             } else if (item instanceof Outbox.Description(int xid)) {
                 describing.add(xid);
+            } else if (item instanceof Outbox.Truncation truncation) {
+                truncated.add(truncation.tableId());
             }
             strangers |= item instanceof Outbox.Stranger;
         }
@@ -173,18 +181,29 @@ final class Pump {
             return Outcome.PUBLICATION_ALTERED;
         }
         // A stranger that has gone again may have been a partition or a child, so no frontier may fall within its life.
-        if (strangers || !doubts.isEmpty() || !keeper.agreesWith(layout)) {
-            if (!keeper.follow(layout, doubts)) {
-                return Outcome.LOG_STOPPED;
-            }
-            outdatedUntil = control.position();
+        if ((strangers || !doubts.isEmpty() || !keeper.agreesWith(layout)) && !follow(layout, doubts)) {
+            return Outcome.LOG_STOPPED;
+        }
+        Map<Long, String> rewritten = keeper.untruncated(truncated, upto);
+        if (!rewritten.isEmpty() && !follow(layout, rewritten)) {
+            return Outcome.LOG_STOPPED;
         }
         if (watch.mayHaveMissedMembers()) {
-            long position = control.position();
-            bench.log().post(log -> log.doubtUpTo(position));
+            doubtThePast();
         }
         copies.verify(locked);
         return Outcome.GO_ON;
+    }
+
+    private boolean follow(Layout layout, Map<Long, String> doubts) throws SQLException, Stall, InterruptedException {
+        boolean goesOn = keeper.follow(layout, doubts);
+        outdatedUntil = control.position();
+        return goesOn;
+    }
+
+    private void doubtThePast() throws SQLException {
+        long position = control.position();
+        bench.log().post(log -> log.doubtUpTo(position));
     }
 
     private Layout look(boolean thorough, long upto) throws SQLException, InterruptedException {
@@ -229,19 +248,13 @@ final class Pump {
             when keeper.has(tableId) -> bench.log().sweep(tableId, false);
             case Outbox.Doubt doubt
             when copies.has(doubt.tableId()) -> copies.doubt(doubt.tableId(), doubt.committed(), doubt.reason());
+            case Outbox.Gap(long after, long upto) -> bench.log().post(log -> log.doubtBetween(after, upto));
             case Outbox.Truncation _, Outbox.Doubt _, Outbox.Stranger _, Outbox.Description _ -> {}
         }
     }
 
     private Command.Commits divert(Command.Commits commits) {
-        RowBuilder others = new RowBuilder();
-        int[] ends = new int[commits.ends().length];
-        for (int i = 0; i < ends.length; i++) {
-            Changes edits = new Changes(commits.edits(), i == 0 ? 0 : commits.ends()[i - 1], commits.ends()[i]);
-            ends[i] = divert(edits, commits.positions()[i] - 1, others).length();
-        }
-        return new Command.Commits(
-                commits.positions(), commits.xids(), ends, others.toBytes(), commits.upto(), commits.mark());
+        return commits.rewritten((edits, position, others) -> divert(edits, position - 1, others));
     }
 
     /** Adds the edits that are for the log. Those of a table that is being copied go to its backlog. */

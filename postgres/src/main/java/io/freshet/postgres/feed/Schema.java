@@ -38,30 +38,44 @@ public final class Schema {
     private final Map<Long, Followed> byOid = new HashMap<>();
     private final Map<String, TableDef> byName = new HashMap<>();
 
-    private Schema(SourceDef source) {
+    private @Nullable Long salt;
+
+    private Schema(SourceDef source, @Nullable Long salt) {
         this.source = source;
+        this.salt = salt;
     }
 
     /** The tables of a new source. No moment comes before its first snapshot, so they can be read at any. */
     public static List<Followed> first(SourceDef source, Layout layout) {
-        return new Schema(source)
+        return new Schema(source, null)
                 .follow(layout, 0, _ -> Optional.empty()).stream()
                         .map(table -> table.with(table.upstream().copied(0)))
                         .toList();
     }
 
     /** For a server whose oids mean what they did when these were described. */
-    static Schema byIdentity(SourceDef source, List<Followed> known) {
-        Schema schema = new Schema(source);
-        known.forEach(table -> schema.byOid.put(table.published().oid(), table));
+    static Schema byIdentity(SourceDef source, Ledger known) {
+        Schema schema = new Schema(source, known.salt());
+        known.tables().forEach(table -> schema.byOid.put(table.published().oid(), table));
         return schema;
     }
 
-    /** For a server that may have been restored or replaced since these were defined. */
-    static Schema byName(SourceDef source, List<TableDef> known) {
-        Schema schema = new Schema(source);
+    /**
+     * For a server that may have been restored or replaced since these were defined. If a table or column takes over an
+     * identity that its oid or number would not give it, that may be another's, so new ones are made with a new salt.
+     */
+    static Schema byName(SourceDef source, List<TableDef> known, Layout layout) {
+        Schema schema = new Schema(source, null);
         known.forEach(table -> schema.byName.put(table.name(), table));
+        if (!schema.follow(layout, 0, _ -> Optional.empty()).stream().allMatch(schema::hasOwnIdentities)) {
+            schema.salt = newId();
+        }
         return schema;
+    }
+
+    @Nullable
+    Long salt() {
+        return salt;
     }
 
     static long newId() {
@@ -148,7 +162,7 @@ public final class Schema {
             if (places.get(i) < 0) {
                 columns.add(columnOf(table, column));
                 backfill.add(Evidence.backfillOf(column).orElse(Datum.NULL));
-                ids.add(Hashing.combine(identityOf(table), column.number()));
+                ids.add(identityOf(table, column));
             } else {
                 SqlType was =
                         columns.set(places.get(i), columnOf(table, column)).type();
@@ -181,8 +195,7 @@ public final class Schema {
                 table.columns().stream().map(column -> columnOf(table, column)).toList();
         List<Long> ids = IntStream.range(0, places.size())
                 .mapToObj(i -> before == null || places.get(i) < 0
-                        ? Hashing.combine(
-                                identityOf(table), table.columns().get(i).number())
+                        ? identityOf(table, table.columns().get(i))
                         : before.columnId(places.get(i)))
                 .toList();
         return new TableDef(newId(), source.name(), name, columns, keyOf(table, columns))
@@ -204,7 +217,22 @@ public final class Schema {
 
     /** The same again for a table that has left the publication and come back. A restore may give its oid to another. */
     private long identityOf(Layout.Table table) {
-        return Hashing.combine(Hashing.combine(source.id(), source.resyncs()), table.oid()) >>> 2 | LEAST_ID;
+        return Hashing.combine(Hashing.combine(source.id(), salt == null ? source.resyncs() : salt), table.oid()) >>> 2
+                | LEAST_ID;
+    }
+
+    private long identityOf(Layout.Table table, Layout.Column column) {
+        return Hashing.combine(identityOf(table), column.number());
+    }
+
+    private boolean hasOwnIdentities(Followed defined) {
+        Layout.Table table = defined.published();
+        return defined.table().relation() == identityOf(table)
+                && defined.upstream()
+                        .columnIds()
+                        .equals(table.columns().stream()
+                                .map(column -> identityOf(table, column))
+                                .toList());
     }
 
     private static Followed withHeirs(Followed table, Map<Long, Followed> all, long position) {

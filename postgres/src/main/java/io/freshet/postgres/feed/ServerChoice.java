@@ -18,10 +18,7 @@ final class ServerChoice {
 
     @Nullable
     String reasonToLeave(Survey survey, long head, long describedAt) {
-        Sighting own = survey.answering().stream()
-                .filter(seen -> seen.server().equals(server))
-                .findFirst()
-                .orElse(null);
+        Sighting own = survey.from(server).orElse(null);
         if (own != null && !own.standby() && own.takesAnyStandby()) {
             return own + " would take Freshet for a synchronous standby";
         }

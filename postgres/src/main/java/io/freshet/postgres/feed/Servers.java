@@ -1,7 +1,6 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Hold;
@@ -15,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -23,6 +24,9 @@ final class Servers {
     private final SourceDef source;
     private final Map<SourceDef.Server, Lookout> lookouts = new LinkedHashMap<>();
     private final Supplier<Standing> log;
+
+    /** The pairs of runs whose logs have been found to differ. */
+    private final Set<Set<Long>> apart = ConcurrentHashMap.newKeySet();
 
     Servers(
             SourceDef source,
@@ -66,6 +70,19 @@ final class Servers {
         return lookouts().stream().map(Lookout::latest).filter(Objects::nonNull).toList();
     }
 
+    /** Neither can come to have the other's history without a restart. */
+    void noteApart(Sighting one, Sighting other) {
+        apart.add(runsOf(one, other));
+    }
+
+    boolean areApart(Sighting one, Sighting other) {
+        return apart.contains(runsOf(one, other));
+    }
+
+    private static Set<Long> runsOf(Sighting one, Sighting other) {
+        return Set.copyOf(List.of(one.startedAt(), other.startedAt()));
+    }
+
     private static long ask(Collection<Lookout> some, Duration patience) throws InterruptedException {
         long now = System.nanoTime();
         some.forEach(Lookout::poke);
@@ -90,7 +107,12 @@ final class Servers {
             }
         }
         Origin origin = log.get().origin();
-        History logged = origin != null && origin.resyncs() == source.resyncs() ? origin.history() : null;
-        return Survey.of(source, answering, heard, silences, logged);
+        return Survey.of(
+                source,
+                answering,
+                heard,
+                silences,
+                origin != null && origin.resyncs() == source.resyncs() ? origin : null,
+                this::areApart);
     }
 }

@@ -1,6 +1,7 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Slot;
@@ -34,8 +35,9 @@ record Sighting(
         return slot != null && slot.reaches(head);
     }
 
+    /** As a reason names it. */
     @Override
     public String toString() {
-        return (standby ? "the standby " : "the primary ") + server;
+        return (standby ? "the standby " : "the primary ") + Confidential.mark(server);
     }
 }

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * its last command, so a failure anywhere before that leaves the tables as they were, and the next try starts afresh.
  */
 final class Snapshot {
-    private static final Duration PATIENCE = Duration.ofSeconds(4);
 
     private final Workbench bench;
     private final LogWriter log;
@@ -47,15 +46,20 @@ final class Snapshot {
         this.title = before == null ? "the first snapshot" : "a new snapshot";
     }
 
-    /** @param control the session that {@code watch} belongs to */
-    void take(Session control, CatalogWatch watch) throws SQLException, Stall, InterruptedException {
+    /**
+     * Returns once the snapshot has been logged.
+     *
+     * @param control the session that {@code watch} belongs to
+     * @param kin other servers that have this one's history
+     */
+    void take(Session control, CatalogWatch watch, List<Sighting> kin)
+            throws SQLException, Stall, InterruptedException {
         bench.checkRoom();
         // No slot may be made for a source that has been dropped.
         Catalog catalog = bench.catalog().confirm();
         long shown = bench.catalog().shown();
         Optional<Ledger> last = Ledger.of(log.standing());
-        boolean forgetful = log.standing().head() < shown
-                || last.map(Ledger::revision).orElse(0L) < catalog.revisionOf(bench.source());
+        boolean forgetful = bench.catalog().isAheadOf(log.standing());
         if (forgetful) {
             forgetTables();
         }
@@ -64,7 +68,6 @@ final class Snapshot {
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
-        Survey earlier = bench.servers().ask(PATIENCE);
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO);
                 Export export =
                         new Export(bench, sessions, server, () -> bench.slot().create(exporter, true))) {
@@ -86,7 +89,10 @@ final class Snapshot {
                     position,
                     new Origin(history.timeline(), bench.source().resyncs(), position, ledger.encode())
                             .on(history)
-                            .seeing(earlier.runsOvertakenBy(history, position))
+                            .seeing(kin.stream()
+                                    .filter(seen -> seen.timeline().equals(history.timeline()))
+                                    .map(Sighting::startedAt)
+                                    .toList())
                             .seeing(List.of(control.startedAt()))));
             log.flush();
         }
@@ -97,7 +103,7 @@ final class Snapshot {
      */
     private void forgetTables() throws InterruptedException {
         if (before != null) {
-            log.append(new Command.Invalidate("the capture nodes have forgotten what views have shown"));
+            log.append(new Command.Invalidate(CatalogSync.FORGOTTEN));
         }
         for (TableDef table : log.read(Intake::definitions)) {
             log.append(new Command.Forget(table.id()));
@@ -113,8 +119,8 @@ final class Snapshot {
         SourceDef source = bench.source();
         Optional<Ledger> last = Ledger.of(log.standing());
         Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
-                ? Schema.byIdentity(source, last.get().tables())
-                : Schema.byName(source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())));
+                ? Schema.byIdentity(source, last.get())
+                : Schema.byName(source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())), layout);
         List<Followed> tables =
                 schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
                         .map(table -> table.with(table.upstream()
@@ -126,7 +132,8 @@ final class Snapshot {
         return new Ledger(
                 Math.max(catalog.revisionOf(source), last.map(Ledger::revision).orElse(0L)) + 1,
                 layout.stamp(),
-                tables);
+                tables,
+                schema.salt());
     }
 
     /** Rows that have no key can't be matched with the stored ones, so those all go first. */

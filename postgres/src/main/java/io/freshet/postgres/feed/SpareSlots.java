@@ -2,12 +2,14 @@ package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.History;
+import io.freshet.postgres.log.Origin;
+import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.function.LongSupplier;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,12 +31,14 @@ final class SpareSlots {
     private final Slot slot;
     private final Servers servers;
     private final Hastener hastener;
+    private final LogComparer logs;
 
     SpareSlots(Sessions sessions, Slot slot, Servers servers, Hastener hastener) {
         this.sessions = sessions;
         this.slot = slot;
         this.servers = servers;
         this.hastener = hastener;
+        this.logs = new LogComparer(sessions, servers);
     }
 
     /**
@@ -42,15 +46,20 @@ final class SpareSlots {
      *
      * @param streaming gives the server that changes are coming from, or null while they are not
      */
-    void keep(Supplier<SourceDef.@Nullable Server> streaming, LongSupplier head) throws InterruptedException {
+    void keep(Supplier<SourceDef.@Nullable Server> streaming, Supplier<Standing> log) throws InterruptedException {
         for (int round = 0; ; round++) {
             Thread.sleep(PERIOD);
             Survey survey = servers.within(PERIOD);
             for (Sighting seen : survey.answering()) {
-                SourceDef.Server read = streaming.get();
+                Standing now = log.get();
+                Origin origin = now.origin();
+                Sighting read = Optional.ofNullable(streaming.get())
+                        .flatMap(survey::from)
+                        .filter(run -> origin != null && origin.hasSeen(run.startedAt()))
+                        .orElse(null);
                 try {
-                    if (read != null && !read.equals(seen.server()) && mayTouch(survey, seen, head.getAsLong())) {
-                        keep(seen, head.getAsLong(), round % PERIODS_BETWEEN_ADVANCES == 0);
+                    if (read != null && !read.equals(seen) && mayTouch(survey, seen, now.head())) {
+                        keep(seen, read, now.head(), round % PERIODS_BETWEEN_ADVANCES == 0);
                     }
                 } catch (SQLException e) {
                     LOG.warn(
@@ -65,8 +74,8 @@ final class SpareSlots {
     }
 
     /**
-     * A slot that is moved past a commit stands for proof that its server has that commit. And a primary's is the only way
-     * on until the log has followed its promotion.
+     * A slot that is past a commit stands for proof that its server has that commit, so a standby's log is compared too. And
+     * a primary's slot is the only way on until the log has followed its promotion.
      */
     private static boolean mayTouch(Survey survey, Sighting seen, long head) {
         History logged = survey.logged();
@@ -75,18 +84,23 @@ final class SpareSlots {
                 : logged != null && !seen.timeline().isAfter(logged.timeline());
     }
 
-    private void keep(Sighting seen, long head, boolean advance) throws SQLException, InterruptedException {
+    private void keep(Sighting seen, Sighting read, long head, boolean advance)
+            throws SQLException, InterruptedException {
         Slot.State state = seen.slot();
         boolean usable = state != null && !state.lost();
         boolean behind = state != null && state.confirmed() < Math.min(head, seen.position());
         if (seen.standby() ? usable && !(advance && behind) : state == null) {
             return;
         }
+        long shared = seen.standby() ? logs.shared(read, head, seen) : 0;
+        if (seen.standby() && (shared == 0 || (usable && state != null && shared <= state.confirmed()))) {
+            return;
+        }
         try (Session session = sessions.openForReplication(seen.server(), TIMEOUT)) {
             if (!seen.standby()) {
                 slot.drop(session);
             } else if (usable) {
-                slot.advance(session, head);
+                slot.advance(session, shared);
             } else {
                 hastener.create(() -> slot.create(session, false));
             }

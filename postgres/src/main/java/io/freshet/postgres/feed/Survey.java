@@ -1,11 +1,14 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param silences why each of the others was not heard
  * @param primary the last primary heard of that no promotion is known to have deposed, whether or not it answers
  * @param logged the history that the log follows, unless its next snapshot may be of any
+ * @param apart whether two servers' logs are known to differ
  */
 record Survey(
         SourceDef source,
         List<Sighting> answering,
         List<String> silences,
         @Nullable Sighting primary,
-        @Nullable History logged) {
+        @Nullable History logged,
+        BiPredicate<Sighting, Sighting> apart) {
     /** @param snapshotReason why the log can't be continued from this server, or null if it can */
     record Choice(Sighting from, @Nullable String snapshotReason) {}
 
@@ -32,7 +37,9 @@ record Survey(
             List<Sighting> answering,
             List<Sighting> heard,
             List<String> silences,
-            @Nullable History logged) {
+            @Nullable Origin origin,
+            BiPredicate<Sighting, Sighting> apart) {
+        History logged = origin == null ? null : origin.history();
         // Of two standbys that were both promoted, the one that has been followed stays the primary while it answers.
         Sighting primary = heard.stream()
                 .filter(seen ->
@@ -40,9 +47,11 @@ record Survey(
                 .filter(seen ->
                         heard.stream().noneMatch(other -> other.timeline().isAfter(seen.timeline())))
                 .max(Comparator.comparing((Sighting seen) -> answering.contains(seen) && !isRival(seen, logged))
+                        .thenComparing(
+                                seen -> answering.contains(seen) && origin != null && origin.hasSeen(seen.startedAt()))
                         .thenComparingLong(Sighting::atNanos))
                 .orElse(null);
-        return new Survey(source, answering, silences, primary, logged);
+        return new Survey(source, answering, silences, primary, logged, apart);
     }
 
     /**
@@ -95,19 +104,16 @@ record Survey(
                 || primary.history().shares(history) >= position;
     }
 
-    /** The runs that have this history, if it has since passed every server, which a stranded standby's never does. */
-    List<Long> runsOvertakenBy(History history, long position) {
-        return answering.stream().anyMatch(seen -> seen.position() >= position)
-                ? List.of()
-                : answering.stream()
-                        .filter(seen -> seen.history().shares(history) == Long.MAX_VALUE)
-                        .map(Sighting::startedAt)
-                        .toList();
+    /** What a server has said, if it answers. */
+    Optional<Sighting> from(SourceDef.Server server) {
+        return answering.stream().filter(seen -> seen.server().equals(server)).findFirst();
     }
 
-    /** Whether a standby has not followed the latest promotion, which it may never do. */
+    /** Whether a standby has not followed the latest promotion or restore, which it may never do. */
     boolean isStranded(Sighting seen) {
-        return seen.standby() && primary != null && primary.timeline().isAfter(seen.timeline());
+        return seen.standby()
+                && primary != null
+                && (primary.timeline().isAfter(seen.timeline()) || apart.test(seen, primary));
     }
 
     /** Whether the server has, or will have, all that the log has taken up to here. */
@@ -120,8 +126,8 @@ record Survey(
         long kept = Long.MAX_VALUE;
         for (Sighting seen : answering) {
             if (seen.timeline().systemId() != followed.timeline().systemId()) {
-                throw Stall.stopped(seen.server() + " is now another PostgreSQL cluster. To follow that one, run "
-                        + resync(source));
+                throw Stall.stopped(Confidential.mark(seen.server())
+                        + " is now another PostgreSQL cluster. To follow that one, run " + resync(source));
             }
             if (seen.timeline().isAfter(followed.timeline()) || isPrimary(seen)) {
                 kept = Math.min(
@@ -129,7 +135,7 @@ record Survey(
                         Math.min(seen.history().shares(followed), seen.standby() ? Long.MAX_VALUE : seen.position()));
             }
         }
-        if (kept < log.lastCommit()) {
+        if (kept < lastShown(log)) {
             throw erased(source, log);
         }
         return kept;
@@ -186,9 +192,16 @@ record Survey(
         return primary != null && !seen.standby() && primary.server().equals(seen.server());
     }
 
+    /** The position by which all that the log's tables show had committed. */
+    private static long lastShown(Standing log) {
+        return Math.max(
+                log.lastCommit(),
+                Ledger.shownIn(log).map(Ledger.Alteration::position).orElse(0L));
+    }
+
     static Stall erased(SourceDef source, Standing log) {
         return Stall.stoppedForGood("a failover or restore erased commits that views have shown, up to position "
-                + log.lastCommit() + ". To accept that they are lost, run " + resync(source));
+                + lastShown(log) + ". To accept that they are lost, run " + resync(source));
     }
 
     static String resync(SourceDef source) {

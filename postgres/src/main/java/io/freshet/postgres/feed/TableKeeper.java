@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,12 @@ final class TableKeeper {
     private final LogWriter log;
     private final Session control;
     private final Copies copies;
+    private final Continuity continuity;
     private final Map<Long, Long> unusedSinceNanos = new HashMap<>();
+
+    /** The tables whose new files have been put down to a TRUNCATE, by id, and the position by which it must have come. */
+    private final Map<Long, Long> truncatedBy = new HashMap<>();
+
     private long tidiedAtNanos = System.nanoTime();
     private Origin origin;
     private Ledger ledger;
@@ -48,13 +54,21 @@ final class TableKeeper {
     /** The very object that the ledger was last found to agree with. */
     private @Nullable Layout agreed;
 
-    TableKeeper(Workbench bench, Session control, Copies copies) {
+    TableKeeper(Workbench bench, Session control, Copies copies, Continuity continuity) {
         this.bench = bench;
         this.log = bench.log();
         this.control = control;
         this.copies = copies;
         this.origin = Check.notNull(log.standing().origin(), "the origin");
         this.ledger = Ledger.of(log.standing()).orElseThrow();
+        this.continuity = continuity;
+        for (Followed table : ledger.tables()) {
+            if (log.standing().head() < origin.describedAt()
+                    && table.earlier() != null
+                    && Evidence.needsTruncation(table.earlier(), table.published())) {
+                truncatedBy.put(table.id(), origin.describedAt());
+            }
+        }
     }
 
     Origin origin() {
@@ -109,17 +123,35 @@ final class TableKeeper {
                         doubt);
             } else if (now != null) {
                 kept.put(now.oid(), since);
+                if (Evidence.needsTruncation(known.published(), now)) {
+                    truncatedBy.put(known.id(), position);
+                }
             }
         }
-        Ledger next = ledger.with(Schema.byIdentity(bench.source(), ledger.tables())
+        Ledger next = ledger.with(Schema.byIdentity(bench.source(), ledger)
                 .follow(layout, position, table -> Optional.ofNullable(kept.get(table.oid()))));
+        if (next.revision() != ledger.revision()) {
+            next = next.after(continuity.alterationBy(position));
+        }
         Long misfit = standing.misfitTable();
         return record(next, position, misfit != null && doubts.containsKey(misfit));
     }
 
+    /**
+     * The tables that a stream which has come this far should have truncated and has not, each with the reason to copy it.
+     *
+     * @param truncated the ids of those that its latest batch truncates
+     */
+    Map<Long, String> untruncated(Set<Long> truncated, long upto) {
+        truncatedBy.keySet().removeIf(id -> truncated.contains(id) || !has(id));
+        return truncatedBy.entrySet().stream()
+                .filter(table -> table.getValue() <= upto)
+                .collect(Collectors.toMap(Map.Entry::getKey, _ -> Evidence.REWRITTEN));
+    }
+
     /** The server has been promoted, and its history continues the log's. */
-    void moveTo(History later) throws InterruptedException {
-        origin = origin.on(later);
+    void moveTo(History later) throws SQLException, InterruptedException {
+        origin = origin.on(later).seeing(List.of(control.startedAt()));
         log.append(new Command.Follow(origin));
     }
 

@@ -2,7 +2,9 @@ package io.freshet.postgres.log;
 
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Changes;
 import org.jspecify.annotations.Nullable;
 
 /** What the voters agree on. The edits are in the format of {@link Edits}. */
@@ -23,7 +25,22 @@ public sealed interface Command {
             int[] ends,
             byte[] edits,
             long upto,
-            @Nullable Mark mark) implements Command {}
+            @Nullable Mark mark) implements Command {
+        /** Adds what is to stand for the edits of the transaction at a position. */
+        public interface Rewriter {
+            void rewrite(Changes edits, long position, RowBuilder out);
+        }
+
+        public Commits rewritten(Rewriter rewriter) {
+            RowBuilder out = new RowBuilder();
+            int[] newEnds = new int[ends.length];
+            for (int i = 0; i < ends.length; i++) {
+                rewriter.rewrite(new Changes(edits, i == 0 ? 0 : ends[i - 1], ends[i]), positions[i], out);
+                newEnds[i] = out.length();
+            }
+            return new Commits(positions, xids, newEnds, out.toBytes(), upto, mark);
+        }
+    }
 
     /** Part of a big transaction. */
     @Tag(2)

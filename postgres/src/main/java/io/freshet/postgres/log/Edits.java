@@ -8,6 +8,7 @@ import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.Changes;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
@@ -48,11 +49,15 @@ public final class Edits {
 
     /** What is stored in place of a value that Freshet can't hold. It fails only the views that read it. */
     public static SqlError refusal(TableDef table, int place, SqlState state, String reason) {
+        return absence(table, place, state, reason + ". Update or delete that row in PostgreSQL");
+    }
+
+    /** The same, where nothing is left to mend. */
+    public static SqlError absence(TableDef table, int place, SqlState state, String reason) {
         return new SqlError(
                 state,
                 "column " + table.qualifiedName() + "."
-                        + table.columns().get(place).name() + " has a value that " + reason
-                        + ". Update or delete that row in PostgreSQL");
+                        + table.columns().get(place).name() + " has a value that " + reason);
     }
 
     public static SqlError refusalOfLength(TableDef table, int place) {
@@ -96,7 +101,7 @@ public final class Edits {
         int end = row.offset() + row.length();
         scratch.clear();
         for (int at = row.offset(), column = 0; at < end; at = RowFormat.skip(data, at), column++) {
-            if (RowFormat.tag(data, at) == RowFormat.ERROR && RowFormat.payloadLength(data, at) == 0) {
+            if (isUnchanged(data, at)) {
                 int old = RowFormat.skip(oldRow.data(), oldRow.offset(), column);
                 scratch.addEncoded(data, copied, at - copied);
                 scratch.addEncoded(oldRow.data(), old, RowFormat.skip(oldRow.data(), old) - old);
@@ -106,6 +111,14 @@ public final class Edits {
         return copied == row.offset() ? row : Slice.of(scratch.addEncoded(data, copied, end - copied));
     }
 
+    public static BitSet unchangedPlaces(Slice row) {
+        BitSet places = new BitSet();
+        for (int at = row.offset(), place = 0; at < row.offset() + row.length(); at = RowFormat.skip(row.data(), at)) {
+            places.set(place++, isUnchanged(row.data(), at));
+        }
+        return places;
+    }
+
     /** Whether {@link #complete} can be called with this old row, or null for none. */
     static boolean canComplete(Slice row, @Nullable Slice oldRow) {
         byte[] data = row.data();
@@ -113,10 +126,14 @@ public final class Edits {
         for (int at = row.offset(); at < row.offset() + row.length(); at = RowFormat.skip(data, at)) {
             if (oldRow != null && oldAt < oldRow.offset() + oldRow.length()) {
                 oldAt = RowFormat.skip(oldRow.data(), oldAt);
-            } else if (RowFormat.tag(data, at) == RowFormat.ERROR && RowFormat.payloadLength(data, at) == 0) {
+            } else if (isUnchanged(data, at)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private static boolean isUnchanged(byte[] data, int at) {
+        return RowFormat.tag(data, at) == RowFormat.ERROR && RowFormat.payloadLength(data, at) == 0;
     }
 }

@@ -79,6 +79,11 @@ public final class Intake {
         verdicts.onDoubt(position);
     }
 
+    /** The same, for the positions after the one and up to the other. */
+    public void doubtBetween(long after, long upto) {
+        verdicts.onGap(after, upto);
+    }
+
     public void report(SourceStatus latest) {
         if (!stopped && !latest.equals(status)) {
             status = latest;

@@ -33,8 +33,9 @@ public record Origin(
         return new History(timeline, promotions == null ? List.of() : promotions);
     }
 
+    /** A run that had the earlier timeline may yet be promoted to a rival of this one. */
     public Origin on(History later) {
-        return new Origin(later.timeline(), resyncs, layout, describedAt, ledger, runs, later.promotions());
+        return new Origin(later.timeline(), resyncs, layout, describedAt, ledger, null, later.promotions());
     }
 
     public Origin described(long position, byte[] laterLedger) {

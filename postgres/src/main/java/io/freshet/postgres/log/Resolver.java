@@ -1,9 +1,8 @@
 package io.freshet.postgres.log;
 
-import io.freshet.core.storage.RowMapView;
-import java.util.List;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.Changes;
@@ -17,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -86,7 +86,8 @@ final class Resolver {
             for (long place = 0; place < RowMapView.END; ) {
                 place = rows.scanPage(place, RowMapView.END, (key, row) -> {
                     if (row.length() > Edits.MOST_ROW_BYTES) {
-                        database.write(id, key, row, Edits.shorten(definition, row, row.length() - Edits.MOST_ROW_BYTES));
+                        database.write(
+                                id, key, row, Edits.shorten(definition, row, row.length() - Edits.MOST_ROW_BYTES));
                     }
                 });
             }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a source's leader knows of its servers.
  *
- * @param trouble why it is not {@link State#STREAMING}, as a clause that can follow "where"
+ * @param trouble why it is not {@link State#STREAMING}, as a clause that can follow "where"; parts of it may be {@link Confidential}
  * @param primary null while no listed server is known to be the primary
  * @param decoding the server that is read, if any
  * @param replayed how far that server has come

@@ -61,6 +61,11 @@ final class Verdicts {
         doubtedUpTo = Math.max(doubtedUpTo, position);
     }
 
+    /** Takes no position for a moment that is after the one and up to the other. */
+    void onGap(long after, long upto) {
+        recent.addGap(after, upto);
+    }
+
     /** The log must already have whatever change of timeline the witness showed. */
     void onWitnessed(long ticket) {
         witnessed = Math.max(witnessed, ticket);
@@ -97,10 +102,12 @@ final class Verdicts {
         if (!origin.timeline().equals(readings.timeline()) || readings.second() < knownAfter) {
             return new Verdict.Moved();
         }
-        return readings.first() < knownAfter
-                        || recent.anyCounts(
-                                readings.first(), readings.second(), readings.othersFirst(), readings.visibility())
-                ? new Verdict.MovedTo(readings.second())
-                : new Verdict.Stood();
+        if (readings.first() >= knownAfter
+                && !recent.isInGap(readings.first())
+                && !recent.anyCounts(
+                        readings.first(), readings.second(), readings.othersFirst(), readings.visibility())) {
+            return new Verdict.Stood();
+        }
+        return recent.isInGap(readings.second()) ? new Verdict.Moved() : new Verdict.MovedTo(readings.second());
     }
 }

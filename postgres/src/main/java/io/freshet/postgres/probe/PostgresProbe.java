@@ -3,6 +3,7 @@ package io.freshet.postgres.probe;
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.CaptureClient;
+import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.log.Visibility;
@@ -119,9 +120,10 @@ public final class PostgresProbe implements SourceProbe {
         if (oldest == null || !isOlder(oldest.judgingSinceNanos, SILENCE)) {
             return null;
         }
+        String decoding = Confidential.mark(String.valueOf(status.decoding()));
         return status.replayed() < oldest.position
-                ? "whose standby " + status.decoding() + " has yet to replay what the primary has committed"
-                : "whose changes are being decoded from " + status.decoding();
+                ? "whose standby " + decoding + " has yet to replay what the primary has committed"
+                : "whose changes are being decoded from " + decoding;
     }
 
     @Override
@@ -219,7 +221,7 @@ public final class PostgresProbe implements SourceProbe {
                         lastBreak = "";
                     },
                     reason -> {
-                        lastBreak = " (" + reason + ")";
+                        lastBreak = " (" + Confidential.mark(reason) + ")";
                         end();
                     });
             this.flushes = new FlushWatch(env, line);

@@ -42,7 +42,8 @@ record CatalogRows(Session session) {
                    relfilenode, reltoastrelid,
                    EXISTS (SELECT FROM pg_index JOIN pg_class x ON x.oid = indexrelid
                            WHERE indrelid = c.oid AND x.relfilenode::int8 = c.relfilenode::int8 + 1),
-                   has_table_privilege(c.oid, 'SELECT'), has_schema_privilege(n.oid, 'USAGE'), row_security_active(c.oid)
+                   has_table_privilege(c.oid, 'SELECT'), has_schema_privilege(n.oid, 'USAGE'), row_security_active(c.oid),
+                   reltablespace
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (%s)""";
 
     private static final String COLUMNS = """
@@ -204,7 +205,7 @@ record CatalogRows(Session session) {
                         row.getInt(5),
                         row.getString(6),
                         texts(row, 7),
-                        new Layout.Storage(row.getLong(8), row.getLong(9), row.getBoolean(10)),
+                        new Layout.Storage(row.getLong(8), row.getLong(9), row.getBoolean(10), row.getLong(14)),
                         row.getBoolean(11),
                         row.getBoolean(12),
                         row.getBoolean(13)));

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -149,18 +148,24 @@ final class Description {
         if (type.scalar().kind() == TypeKind.OPAQUE) {
             asText.add(nameOf(table, column) + " (" + column.typeName() + ")");
         }
-        String inOlderRows = leaves.stream()
+        List<Optional<String>> inOlderRows = leaves.stream()
                 .flatMap(leaf -> columnsOf(leaf).stream())
                 .filter(own -> own.name().equals(column.name()))
-                .map(ColumnRow::inOlderRows)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+                .map(own -> Optional.ofNullable(own.inOlderRows()))
+                .distinct()
+                .toList();
         List<String> typeStamps = typeParts.getOrDefault(column.type(), List.of()).stream()
                 .flatMap(part -> part.stamps().stream())
                 .toList();
         return new Layout.Column(
-                column.name(), column.number(), type, column.type(), column.stamp(), typeStamps, inOlderRows);
+                column.name(),
+                column.number(),
+                type,
+                column.type(),
+                column.stamp(),
+                typeStamps,
+                inOlderRows.size() == 1 ? inOlderRows.getFirst().orElse(null) : null,
+                inOlderRows.size() > 1 ? true : null);
     }
 
     private String remedyFor(ColumnRow generated) {

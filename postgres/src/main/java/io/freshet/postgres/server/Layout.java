@@ -75,6 +75,7 @@ public record Layout(String stamp, List<Table> tables) {
      *
      * @param typeStamps of every enum label and composite's field within its type
      * @param inOlderRows the text of its value in rows that are older than it, or null
+     * @param differsByLeaf true if the table's partitions don't agree on that value, or else null
      */
     public record Column(
             String name,
@@ -83,7 +84,8 @@ public record Layout(String stamp, List<Table> tables) {
             long typeOid,
             String stamp,
             List<String> typeStamps,
-            @Nullable String inOlderRows) {
+            @Nullable String inOlderRows,
+            @Nullable Boolean differsByLeaf) {
         /** Whether the server writes a value of that type as it would for this column. */
         public boolean isWrittenAs(long otherOid) {
             return typeOid == otherOid || (isString(typeOid) && isString(otherOid));
@@ -109,15 +111,23 @@ public record Layout(String stamp, List<Table> tables) {
      * @param toast the oid of the table for its long values, or 0. {@code ALTER TABLE} makes a new one whenever it
      *     rewrites the rows, and {@code TRUNCATE} and {@code VACUUM FULL} never do.
      * @param truncatedLast whether an index got the very next file number. A rewrite spends some in between on a
-     *     temporary table's types, so only {@code TRUNCATE} leaves that.
+     *     temporary table's types, so only {@code TRUNCATE} leaves that, or a move to another tablespace.
      */
-    public record Storage(long file, long toast, boolean truncatedLast) {}
+    public record Storage(
+            long file,
+            long toast,
+            boolean truncatedLast,
+            @Nullable Long tablespace) {}
 
     /** A relation under whose name changes come, and the columns that it sends, in its own order. */
     public record Sender(long oid, List<String> fields) {}
 
     /** A table that inherits from another, whether or not it is published. */
     public record Heir(long oid, String name) {}
+
+    public boolean hasFilters() {
+        return tables.stream().flatMap(table -> table.leaves().stream()).anyMatch(leaf -> leaf.filter() != 0);
+    }
 
     public Optional<Table> table(long oid) {
         return tables.stream().filter(table -> table.oid() == oid).findFirst();

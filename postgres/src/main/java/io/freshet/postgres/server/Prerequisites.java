@@ -130,6 +130,10 @@ public final class Prerequisites {
             notices.add("the source has no standby, so its changes are decoded on the primary");
         } else {
             advise(
+                    !isNew || facts.getInt("senders") != 1,
+                    label
+                            + " has only one free WAL sender, so it can't vouch for a standby that has lost its slot: raise max_wal_senders");
+            advise(
                     facts.getBoolean("hurries"),
                     "a snapshot may wait 30 s to start, and a takeover read 30 s of the log again: to spare that, run GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot() TO "
                             + role);

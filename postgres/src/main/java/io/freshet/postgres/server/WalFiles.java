@@ -103,6 +103,16 @@ public record WalFiles(Session session, int timeline) {
         return digest.getValue();
     }
 
+    /** A digest of the last stretch of the log before a record's end. It fails if that part of the log is gone. */
+    public long digestBefore(long end) throws SQLException {
+        CRC32C digest = new CRC32C();
+        read(
+                WalPages.of(session).startOfStretchBefore(end),
+                position -> position < end,
+                (_, next) -> digest.update(next));
+        return digest.getValue();
+    }
+
     /** The ids that the savepoints of a transaction had, from its commit record, which starts here. */
     public Set<Integer> subtransactionsAt(long start) throws SQLException {
         ByteBuffer record = recordAt(start);

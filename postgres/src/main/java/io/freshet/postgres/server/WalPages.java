@@ -6,6 +6,7 @@ import java.sql.SQLException;
 public record WalPages(long pageBytes, long segmentBytes) {
     private static final int PAGE_HEADER = 24;
     private static final int SEGMENT_HEADER = 40;
+    private static final int STRETCH_BYTES = 64 << 10;
 
     public static WalPages of(Session session) throws SQLException {
         return session.one(
@@ -19,6 +20,12 @@ public record WalPages(long pageBytes, long segmentBytes) {
      */
     public long endOfRecords(long inserted) {
         return inserted % pageBytes == headerAt(inserted) ? inserted - headerAt(inserted) : inserted;
+    }
+
+    /** Where the last stretch of log before a record's end starts. It stays in one file, which is blank after a switch. */
+    long startOfStretchBefore(long end) {
+        long inFile = end % segmentBytes;
+        return end - (inFile == 0 ? segmentBytes : Math.min(inFile, STRETCH_BYTES));
     }
 
     boolean isInHeader(long position) {

@@ -51,7 +51,11 @@ class BacklogTest {
 
     private static Changes edit() {
         RowBuilder edit = new RowBuilder();
-        Edits.insert(edit, 1, Slice.of(new RowBuilder().addWord(1)), Slice.of(new RowBuilder().addBytes(new byte[VALUE_BYTES])));
+        Edits.insert(
+                edit,
+                1,
+                Slice.of(new RowBuilder().addWord(1)),
+                Slice.of(new RowBuilder().addBytes(new byte[VALUE_BYTES])));
         Changes added = Changes.of(edit.toBytes());
         added.next();
         return added;

@@ -2,15 +2,15 @@ package io.freshet.postgres.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.ColumnDef;
-import io.freshet.expr.SqlType;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
-import io.freshet.runtime.Env;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
+import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import io.freshet.storage.Storage;

@@ -1,0 +1,189 @@
+package io.freshet.e2e.postgres;
+
+import static io.freshet.e2e.postgres.Following.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import io.freshet.testkit.PostgresCluster;
+import io.freshet.testkit.PostgresServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** DDL, and the loss of it, that leave a server looking as it would after something harmless. */
+class PostgresEvidenceTest {
+    private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
+    private static final String REWRITE = "ALTER TABLE t ALTER n TYPE int USING n * 100";
+    private static final String ALL = "SELECT * FROM $.t";
+
+    @Test
+    void aNewPartitionsDefaultIsNotThatOfOlderRows() {
+        try (Following source = Following.start(
+                "defaulted",
+                Following.shared(2),
+                "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t DEFAULT",
+                "INSERT INTO t VALUES (1)")) {
+            source.read("TABLE defaulted.t");
+            source.write("""
+                    ALTER TABLE t ADD n int; CREATE TABLE t2 (id int PRIMARY KEY); ALTER TABLE t2 ADD n int DEFAULT 5;
+                    ALTER TABLE t ATTACH PARTITION t2 FOR VALUES IN (2)""");
+            source.assertSame("defaulted.t", ALL);
+        }
+    }
+
+    @Test
+    void aMoveToAnotherTablespaceDoesNotPassARewriteForATruncate() {
+        String move = "; ALTER TABLE t SET TABLESPACE %1$s; ALTER INDEX t_pkey SET TABLESPACE %1$s";
+        String unlogged = "ALTER TABLE t SET UNLOGGED; UPDATE t SET n = n + 1; ALTER TABLE t SET LOGGED";
+        String refill = "TRUNCATE t; INSERT INTO t VALUES (2, 2); ";
+        String awayAndBack = move.formatted("other") + move.formatted("pg_default");
+        try (PostgresCluster servers = new PostgresCluster("allow_in_place_tablespaces = on");
+                Following source = Following.start("moved", servers, TABLE, "CREATE TABLESPACE other LOCATION ''")) {
+            source.createView("moved_v", ALL);
+            source.assertSame("moved_v", ALL);
+            source.write(refill);
+            source.assertSame("moved_v", ALL);
+            assertThat(source.copies()).isEmpty();
+            for (String change : List.of(
+                    unlogged + awayAndBack,
+                    refill + REWRITE + awayAndBack,
+                    refill + unlogged + move.formatted("other"))) {
+                source.write(change);
+                source.assertSame("moved_v", ALL);
+            }
+        }
+    }
+
+    /** A snapshot with no ledger to go by, as after a restore, matches tables and columns by their names. */
+    @Test
+    void noTwoTablesOrColumnsGetOneIdentity() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare(
+                        "namesakes",
+                        servers,
+                        "CREATE TABLE t (id int PRIMARY KEY, s varchar(5)); INSERT INTO t VALUES (1, 'old')",
+                        "CREATE TABLE c (id int PRIMARY KEY, s varchar(5), x int); INSERT INTO c VALUES (1, 'a', 1)")) {
+            // The first snapshot waits for the standby, and matches what CREATE SOURCE has found.
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
+            source.write("INSERT INTO t VALUES (0, 'old')");
+            run(servers.createSource("namesakes"));
+            servers.cut();
+            source.write(
+                    "ALTER TABLE t RENAME TO t_old; CREATE TABLE t (id int PRIMARY KEY, s varchar(5))",
+                    "INSERT INTO t VALUES (2, 'new')",
+                    "ALTER TABLE c RENAME x TO x_old; ALTER TABLE c ADD x int DEFAULT 2");
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");
+            source.awaitStandby();
+            servers.heal();
+            source.awaitStatus("state", "streaming");
+            String both = "SELECT t.s, c.s AS cs, c.x FROM $.t, $.c";
+            source.createView("namesakes_v", both);
+            source.write("ALTER TABLE t ALTER s TYPE varchar(9); ALTER TABLE c ALTER s TYPE varchar(9)");
+            source.assertSame("namesakes_v", both);
+        }
+    }
+
+    @Test
+    void aFailoverThatErasesOnlyDdlStopsTheSource() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("unaltered", servers, TABLE)) {
+            PostgresServer late = servers.standby();
+            run(servers.createSourceOnPrimary("unaltered"));
+            showACommit(source);
+            source.awaitStandby();
+            late.stop("fast");
+            showARewrite(source);
+            servers.primary().stop("immediate");
+            late.startAgain();
+            late.promote();
+            passTheOldHead(source, late);
+            run("ALTER SOURCE unaltered SET (primary '%s')".formatted(servers.url(late, "unaltered")));
+            assertStops(source);
+        }
+    }
+
+    @Test
+    void aRestoreThatErasesOnlyDdlStopsTheSource() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("rewound", servers, TABLE)) {
+            PostgresServer primary = servers.primary();
+            servers.standby().stop("fast");
+            run(servers.createSourceOnPrimary("rewound"));
+            showACommit(source);
+            primary.stop("fast");
+            primary.saveFiles();
+            primary.startAgain();
+            showARewrite(source);
+            servers.cut();
+            primary.stop("immediate");
+            primary.restoreFiles();
+            primary.startAgain();
+            passTheOldHead(source, primary);
+            servers.heal();
+            assertStops(source);
+        }
+    }
+
+    /** The catalog is read ahead of the stream, so no view has shown this. But its column has been taken. */
+    @Test
+    void ddlThatIsErasedBeforeTheStreamHasComeToItLeavesNothing() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("redone", servers, TABLE)) {
+            PostgresServer primary = servers.primary();
+            servers.standby().stop("fast");
+            run(servers.createSourceOnPrimary("redone"));
+            showACommit(source);
+            primary.stop("fast");
+            primary.saveFiles();
+            primary.startAgain();
+            source.assertSame("redone_v", ALL);
+            String sender = source.query(primary, "SELECT active_pid FROM pg_replication_slots WHERE active")
+                    .getFirst();
+            Program.run(List.of("sh", "-c", "kill -STOP " + sender)).succeeded();
+            try {
+                source.write("ALTER TABLE t ADD added int DEFAULT 5");
+                TestCluster.await(
+                        "the column is taken",
+                        () -> run("SELECT column_name FROM information_schema.columns WHERE table_schema = 'redone'")
+                                .contains("added"));
+                servers.cut();
+            } finally {
+                Program.run(List.of("sh", "-c", "kill -CONT " + sender)).succeeded();
+            }
+            primary.stop("immediate");
+            primary.restoreFiles();
+            primary.startAgain();
+            source.write("ALTER TABLE t ADD added int DEFAULT 7");
+            passTheOldHead(source, primary);
+            servers.heal();
+            source.assertSame("redone.t", ALL);
+        }
+    }
+
+    private static void showACommit(Following source) {
+        source.createView(source.name + "_v", ALL);
+        source.assertSame(source.name + "_v", ALL);
+        source.write("INSERT INTO t VALUES (2, 2)");
+        source.assertSame(source.name + "_v", ALL);
+    }
+
+    private static void showARewrite(Following source) {
+        source.write(REWRITE);
+        source.assertSame(source.name + "_v", ALL);
+    }
+
+    private static void passTheOldHead(Following source, PostgresServer server) {
+        server.execute(
+                source.name,
+                "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100)) FROM generate_series(1, 10000)");
+    }
+
+    private static void assertStops(Following source) {
+        String view = "TABLE " + source.name + "_v";
+        TestCluster.await(
+                "the source stops, or its view goes back",
+                () -> source.status("state").equals("stopped") || run(view).contains("1|1"));
+        assertThat(run(view)).containsExactly("1|100", "2|200");
+        assertThat(source.status("waiting_for")).contains("erased commits");
+    }
+}

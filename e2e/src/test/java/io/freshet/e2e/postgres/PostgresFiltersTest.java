@@ -1,0 +1,105 @@
+package io.freshet.e2e.postgres;
+
+import static io.freshet.e2e.postgres.Following.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** An update that brings a row into a publication's filter is sent without the long values that it leaves alone. */
+class PostgresFiltersTest {
+    private static final String DIGESTS =
+            "SELECT id, stage, n, md5(body) AS body, md5(note) AS note FROM $.t WHERE stage > 0";
+
+    @Test
+    void aRowThatEntersAFilterHasItsLongValues() {
+        try (Following source = follow("entering")) {
+            source.write(
+                    "UPDATE t SET stage = 1 WHERE id < 3",
+                    "BEGIN; SAVEPOINT s; UPDATE t SET stage = 1 WHERE id = 3; COMMIT");
+            source.assertSame("entering_v", DIGESTS);
+
+            // The rows have been written again by the time that their entering is decoded.
+            behindAPause(
+                    source,
+                    "UPDATE t SET stage = 1, n = 1 WHERE id IN (4, 5)",
+                    "UPDATE t SET n = 2 WHERE id = 4",
+                    "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 5; COMMIT");
+            source.assertSame("entering_v", DIGESTS);
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRowIsFoundUnderTheKeyThatItHasTakenSince() {
+        try (Following source = follow("rekeyed")) {
+            behindAPause(
+                    source,
+                    "UPDATE t SET stage = 1 WHERE id < 3",
+                    "UPDATE t SET stage = 2 WHERE id = 1",
+                    "UPDATE t SET stage = 3 WHERE id = 1",
+                    // The row that has this key now is not the one that entered with it.
+                    "UPDATE t SET id = 10 WHERE id = 2; INSERT INTO t VALUES (2, 1, 'another')");
+            source.assertSame("rekeyed_v", DIGESTS);
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void theLogOfChangesHasNoLaterValueForOneThatIsGone() {
+        try (Following source = follow("overwritten")) {
+            String before = source.status("head");
+            source.write("UPDATE t SET stage = 1 WHERE id = 1; UPDATE t SET body = 'later' WHERE id = 1");
+            source.assertSame("overwritten_v", DIGESTS);
+            assertThatThrownBy(() -> run("SELECT new_row ->> 'body' FROM freshet.changes('overwritten', %s, %s)"
+                            .formatted(before, source.status("head"))))
+                    .hasMessageContaining("REPLICA IDENTITY FULL");
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void noFrontierFallsWhileARowHasAValueThatIsGone() throws SQLException {
+        try (Following source = follow("passing");
+                Subscriber subscriber = new Subscriber("passing_v")) {
+            for (int id = 1; id < 4; id++) {
+                String update = "UPDATE t SET %s WHERE id = " + id;
+                behindAPause(
+                        source,
+                        update.formatted("stage = 1"),
+                        "SELECT pg_sleep(0.1)",
+                        update.formatted(id == 1 ? "body = 'later'" : "stage = 0"),
+                        update.formatted(id == 2 ? "stage = 1, n = 2" : "n = 1"));
+                source.assertSame("passing_v", DIGESTS);
+            }
+            assertThat(subscriber.changesUpTo(source.positionAfterCommits())).isNotEmpty();
+            assertThat(subscriber.hasEnded()).isFalse();
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    private static Following follow(String name) {
+        Following source = Following.start(
+                name,
+                Following.shared(1),
+                "CREATE TABLE t (id int PRIMARY KEY, stage int NOT NULL, body text STORAGE EXTERNAL, note text STORAGE EXTERNAL, n int)",
+                "CREATE UNIQUE INDEX t_identity ON t (id, stage); ALTER TABLE t REPLICA IDENTITY USING INDEX t_identity",
+                "INSERT INTO t SELECT i, 0, repeat(i::text, 3000), repeat(i || 'n', 3000) FROM generate_series(1, 9) i",
+                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (stage > 0)");
+        source.createView(name + "_v", DIGESTS);
+        source.assertSame(name + "_v", DIGESTS);
+        return source;
+    }
+
+    /** The primary is still read meanwhile. */
+    private static void behindAPause(Following source, String... transactions) {
+        source.servers.relay(source.servers.standby()).cut();
+        try {
+            source.write(transactions);
+            source.awaitStandby();
+        } finally {
+            source.servers.heal();
+        }
+    }
+}

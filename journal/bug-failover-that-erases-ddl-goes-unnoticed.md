@@ -1,0 +1,15 @@
+# A failover that erased only DDL
+
+**How it showed.** A tester who had not written the code attached a partition with 1,000 rows, and failed over to a standby that lacked it. The rows left the view, and the source did not stop.
+
+**Cause.** Only decoded commits counted as taken. DDL is not decoded, nor are the rows that a copy brings.
+
+**Fix.** The ledger keeps the position by which its last change had committed, and a digest of the server's log before it. Once the log has passed that position, a history that forks earlier has erased it.
+So has a restored server whose log differs there. One that is older and has a slot or the last commit still has that part of its log.
+
+By reading, the developer found a wrong answer beside it. The catalog is read ahead of the stream. If a column had been taken and was then erased, and added again with another default, old rows kept the first. DDL that is
+erased before the log has come to it now costs a new snapshot.
+
+**Test.** `PostgresEvidenceTest.aFailoverThatErasesOnlyDdlStopsTheSource`, `aRestoreThatErasesOnlyDdlStopsTheSource` and `ddlThatIsErasedBeforeTheStreamHasComeToItLeavesNothing`. Without the fix, the rows were wrong.
+
+**Cost.** One short connection at each change of the tables, and one more stored field. A failover that forks between the DDL's commit and the check that found it stops the source, though it has the DDL.
