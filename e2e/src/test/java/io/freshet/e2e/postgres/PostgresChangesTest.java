@@ -111,6 +111,15 @@ class PostgresChangesTest {
             source.assertSame("growing_v", narrow);
             assertThatThrownBy(() -> source.read("SELECT length(c) FROM growing.t"))
                     .hasMessageContainingAll("54000", "growing.t.c has a value that makes its row bigger");
+            source.write("UPDATE t SET n = 2");
+            source.assertSame("growing_v", narrow);
+            assertThat(source.copies()).isEmpty();
+            source.write("UPDATE t SET a = 'short'");
+            assertThat(source.read("SELECT length(c) FROM growing.t")).containsExactly("6000000");
+
+            source.write("UPDATE t SET c = repeat('x', 12000000)");
+            assertThatThrownBy(() -> source.read("SELECT length(c) FROM growing.t"))
+                    .hasMessageContaining("54000");
             source.write("UPDATE t SET c = 'short'");
             assertThat(source.read("SELECT c FROM growing.t")).containsExactly("short");
         }

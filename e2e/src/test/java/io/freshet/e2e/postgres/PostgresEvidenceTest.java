@@ -2,6 +2,7 @@ package io.freshet.e2e.postgres;
 
 import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
@@ -80,6 +81,32 @@ class PostgresEvidenceTest {
             source.createView("namesakes_v", both);
             source.write("ALTER TABLE t ALTER s TYPE varchar(9); ALTER TABLE c ALTER s TYPE varchar(9)");
             source.assertSame("namesakes_v", both);
+        }
+    }
+
+    @Test
+    void aViewsTableNeverPassesItsNameToOneOfAnotherSchema() {
+        String tenant =
+                "CREATE SCHEMA %1$s CREATE TABLE t (owner text PRIMARY KEY); INSERT INTO %1$s.t VALUES ('%1$s')";
+        try (Following source = Following.start("tenants", Following.shared(2), tenant.formatted("acme"))) {
+            source.createView("tenants_v", ALL);
+            assertThat(source.read("TABLE tenants_v")).containsExactly("acme");
+            source.write("DROP SCHEMA acme CASCADE");
+            Following.awaitStall("tenants_v", "has been dropped");
+            source.write(tenant.formatted("bolt"));
+            TestCluster.await(
+                    "the table is taken",
+                    () -> !run("SELECT table_name FROM information_schema.tables WHERE table_schema = 'tenants'")
+                            .isEmpty());
+            assertThat(source.read("TABLE tenants.bolt_t")).containsExactly("bolt");
+            assertThatThrownBy(() -> source.read("TABLE tenants_v")).hasMessageStartingWith("55000");
+
+            source.write(tenant.formatted("acme"));
+            TestCluster.await(
+                    "the view recovers",
+                    () -> run("SELECT waiting_for FROM freshet.views WHERE name = 'tenants_v'")
+                            .equals(List.of("null")));
+            assertThat(source.read("TABLE tenants_v")).containsExactly("acme");
         }
     }
 

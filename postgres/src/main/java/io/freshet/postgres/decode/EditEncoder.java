@@ -194,7 +194,7 @@ public final class EditEncoder {
         switch (fields.length(field)) {
             case Fields.NULL -> row.addNull();
             case Fields.UNCHANGED -> Edits.addUnchanged(row);
-            case Fields.TOO_LONG -> refuseLength(place);
+            case Fields.TOO_LONG -> refuseLength(place, 0);
             default -> parse(fields, field, place);
         }
     }
@@ -212,7 +212,7 @@ public final class EditEncoder {
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "names an object which can be renamed with no change to the row, unlike an oid or text");
             } else if (value instanceof Datum.Bytes && row.length() + value.bytes().length > Edits.MOST_ROW_BYTES) {
-                refuseLength(place);
+                refuseLength(place, value.bytes().length);
             } else {
                 value.addTo(row);
             }
@@ -240,8 +240,8 @@ public final class EditEncoder {
         }
     }
 
-    private void refuseLength(int place) {
-        row.addError(Edits.refusalOfLength(table, place));
+    private void refuseLength(int place, int bytes) {
+        row.addError(Edits.refusalOfLength(table, place, bytes));
     }
 
     private void refuse(int place, SqlState state, String reason) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param stamp the publication's
  * @param edition which rules the copies were taken by; the first releases left none
  * @param salt what new tables' and columns' identities are made with, if anything
+ * @param formerNames those of tables that are gone or renamed
  * @param altered the last change of the tables since the snapshot, which no decoded commit may stand for
  */
 record Ledger(
@@ -26,6 +27,7 @@ record Ledger(
         List<Followed> tables,
         @Nullable Integer edition,
         @Nullable Long salt,
+        @Nullable List<TableNames.Claim> formerNames,
         @Nullable Alteration altered) {
     /**
      * DDL that had committed by a position.
@@ -39,8 +41,13 @@ record Ledger(
 
     private static final Codec<Ledger> CODEC = Codec.of(Ledger.class);
 
-    Ledger(long revision, String stamp, List<Followed> tables, @Nullable Long salt) {
-        this(revision, stamp, tables, EDITION, salt, null);
+    Ledger(
+            long revision,
+            String stamp,
+            List<Followed> tables,
+            @Nullable Long salt,
+            List<TableNames.Claim> formerNames) {
+        this(revision, stamp, tables, EDITION, salt, formerNames, null);
     }
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
@@ -70,11 +77,15 @@ record Ledger(
 
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
-        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition, salt, altered);
+        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition, salt, formerNames, altered);
     }
 
     Ledger after(Alteration latest) {
-        return new Ledger(revision, stamp, tables, edition, salt, latest);
+        return new Ledger(revision, stamp, tables, edition, salt, formerNames, latest);
+    }
+
+    Ledger remembering(List<TableNames.Claim> names) {
+        return new Ledger(revision, stamp, tables, edition, salt, names, altered);
     }
 
     /** The last change of the log's tables, if views may have shown it. */

@@ -11,9 +11,7 @@ import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,32 +28,33 @@ import org.jspecify.annotations.Nullable;
  * Any other gets a new id, so that no plan for the old copy ever reads the new one, and keeps only its identity.
  */
 public final class Schema {
-    private static final String USUAL_SCHEMA = "public";
     /** Lower ids are kept for what is built in. */
     private static final long LEAST_ID = 1L << 62;
 
     private final SourceDef source;
+    private final TableNames naming;
     private final Map<Long, Followed> byOid = new HashMap<>();
     private final Map<String, TableDef> byName = new HashMap<>();
 
     private @Nullable Long salt;
 
-    private Schema(SourceDef source, @Nullable Long salt) {
+    private Schema(SourceDef source, TableNames naming, @Nullable Long salt) {
+        this.naming = naming;
         this.source = source;
         this.salt = salt;
     }
 
     /** The tables of a new source. No moment comes before its first snapshot, so they can be read at any. */
     public static List<Followed> first(SourceDef source, Layout layout) {
-        return new Schema(source, null)
+        return new Schema(source, TableNames.NONE, null)
                 .follow(layout, 0, _ -> Optional.empty()).stream()
                         .map(table -> table.with(table.upstream().copied(0)))
                         .toList();
     }
 
     /** For a server whose oids mean what they did when these were described. */
-    static Schema byIdentity(SourceDef source, Ledger known) {
-        Schema schema = new Schema(source, known.salt());
+    static Schema byIdentity(SourceDef source, Ledger known, TableNames naming) {
+        Schema schema = new Schema(source, naming, known.salt());
         known.tables().forEach(table -> schema.byOid.put(table.published().oid(), table));
         return schema;
     }
@@ -64,8 +63,8 @@ public final class Schema {
      * For a server that may have been restored or replaced since these were defined. If a table or column takes over an
      * identity that its oid or number would not give it, that may be another's, so new ones are made with a new salt.
      */
-    static Schema byName(SourceDef source, List<TableDef> known, Layout layout) {
-        Schema schema = new Schema(source, null);
+    static Schema byName(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
+        Schema schema = new Schema(source, naming.withoutOids(namesOf(known)), null);
         known.forEach(table -> schema.byName.put(table.name(), table));
         if (!schema.follow(layout, 0, _ -> Optional.empty()).stream().allMatch(schema::hasOwnIdentities)) {
             schema.salt = newId();
@@ -76,6 +75,15 @@ public final class Schema {
     @Nullable
     Long salt() {
         return salt;
+    }
+
+    /** The names that none of these tables has been given, and that views may know others by. */
+    List<TableNames.Claim> formerNames(List<Followed> tables) {
+        return naming.besides(namesOf(tables.stream().map(Followed::table).toList()));
+    }
+
+    private static Set<String> namesOf(List<TableDef> tables) {
+        return tables.stream().map(TableDef::name).collect(Collectors.toSet());
     }
 
     static long newId() {
@@ -89,7 +97,7 @@ public final class Schema {
      * @param keptSince for a table whose stored rows are to be kept, its description where the log stands
      */
     List<Followed> follow(Layout layout, long position, Function<Layout.Table, Optional<Layout.Table>> keptSince) {
-        Map<Long, String> names = namesOf(layout);
+        Map<Long, String> names = naming.giveTo(layout);
         Map<Long, Followed> tables = new LinkedHashMap<>();
         for (Layout.Table table : layout.tables()) {
             String name = Check.notNull(names.get(table.oid()), "the table's name");
@@ -109,33 +117,6 @@ public final class Schema {
         return tables.values().stream()
                 .map(table -> withHeirs(table, tables, position))
                 .toList();
-    }
-
-    /** A table keeps its name for as long as it has the same one on the server. */
-    private Map<Long, String> namesOf(Layout layout) {
-        Map<Long, String> names = new HashMap<>();
-        for (Layout.Table table : layout.tables()) {
-            Followed known = byOid.get(table.oid());
-            if (known != null && known.published().sqlName().equals(table.sqlName())) {
-                names.put(table.oid(), known.table().name());
-            } else if (byName.containsKey(table.schema() + "_" + table.name())
-                    && layout.tables().stream()
-                            .noneMatch(other -> other.name().equals(table.schema() + "_" + table.name()))) {
-                names.put(table.oid(), table.schema() + "_" + table.name());
-            }
-        }
-        Set<String> taken = new HashSet<>(names.values());
-        for (Layout.Table table : layout.tables().stream()
-                .sorted(Comparator.comparing(each -> !each.schema().equals(USUAL_SCHEMA)))
-                .toList()) {
-            names.computeIfAbsent(
-                    table.oid(),
-                    _ -> Stream.iterate(table.name(), name -> table.schema() + "_" + name)
-                            .filter(taken::add)
-                            .findFirst()
-                            .orElseThrow());
-        }
-        return names;
     }
 
     /** Where the column was in the table's last definition, or -1. */

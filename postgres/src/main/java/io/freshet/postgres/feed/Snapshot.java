@@ -118,9 +118,12 @@ final class Snapshot {
     private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed) {
         SourceDef source = bench.source();
         Optional<Ledger> last = Ledger.of(log.standing());
+        TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
+                .orElse(TableNames.NONE);
         Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
-                ? Schema.byIdentity(source, last.get())
-                : Schema.byName(source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())), layout);
+                ? Schema.byIdentity(source, last.get(), naming)
+                : Schema.byName(
+                        source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())), naming, layout);
         List<Followed> tables =
                 schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
                         .map(table -> table.with(table.upstream()
@@ -133,7 +136,8 @@ final class Snapshot {
                 Math.max(catalog.revisionOf(source), last.map(Ledger::revision).orElse(0L)) + 1,
                 layout.stamp(),
                 tables,
-                schema.salt());
+                schema.salt(),
+                schema.formerNames(tables));
     }
 
     /** Rows that have no key can't be matched with the stored ones, so those all go first. */

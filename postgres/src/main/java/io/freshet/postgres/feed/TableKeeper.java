@@ -2,6 +2,7 @@ package io.freshet.postgres.feed;
 
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
@@ -128,8 +129,11 @@ final class TableKeeper {
                 }
             }
         }
-        Ledger next = ledger.with(Schema.byIdentity(bench.source(), ledger)
-                .follow(layout, position, table -> Optional.ofNullable(kept.get(table.oid()))));
+        SourceDef source = bench.source();
+        Schema schema = Schema.byIdentity(
+                source, ledger, TableNames.of(ledger, bench.catalog().latest(), source.name()));
+        List<Followed> tables = schema.follow(layout, position, table -> Optional.ofNullable(kept.get(table.oid())));
+        Ledger next = ledger.with(tables).remembering(schema.formerNames(tables));
         if (next.revision() != ledger.revision()) {
             next = next.after(continuity.alterationBy(position));
         }

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public final class Edits {
 
     /** Stands for a value that PostgreSQL keeps out of line, and did not send because the update left it alone. */
     private static final byte[] UNCHANGED = {11, 0, 0, 0, 0};
+
+    /** A stored error is only a code and a message. */
+    private static final Pattern REFUSED_BYTES = Pattern.compile(" MB, with its (\\d{1,10}) bytes\\. [\\w ]+$");
 
     private Edits() {}
 
@@ -60,12 +64,23 @@ public final class Edits {
                         + table.columns().get(place).name() + " has a value that " + reason);
     }
 
-    public static SqlError refusalOfLength(TableDef table, int place) {
+    /** For a value of this many bytes, or of 0 if it was too long to be read. */
+    public static SqlError refusalOfLength(TableDef table, int place, int bytes) {
         return refusal(
                 table,
                 place,
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB");
+                "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB"
+                        + (bytes == 0 ? "" : ", with its " + bytes + " bytes"));
+    }
+
+    /** Whether an update has left a refused value alone, and made room for it in the whole row. */
+    static boolean makesRoomForRefused(Slice sent, Slice whole) {
+        RowReader values = new RowReader().wrap(whole.data(), whole.offset(), whole.length());
+        return unchangedPlaces(sent).stream()
+                .filter(place -> RowFormat.tag(values.data(), values.start(place)) == RowFormat.ERROR)
+                .mapToObj(place -> REFUSED_BYTES.matcher(values.error(place).message()))
+                .anyMatch(size -> size.find() && whole.length() + Long.parseLong(size.group(1)) <= MOST_ROW_BYTES);
     }
 
     /** The row that was sent, with as many of its long values refused as it takes to be this much shorter. */
@@ -86,7 +101,7 @@ public final class Edits {
         RowBuilder shorter = new RowBuilder();
         for (int place = 0; place < values.columns(); place++) {
             if (refused.contains(place)) {
-                shorter.addError(refusalOfLength(table, place));
+                shorter.addError(refusalOfLength(table, place, values.length(place)));
             } else {
                 shorter.addEncoded(values.data(), values.start(place), values.end(place) - values.start(place));
             }

@@ -246,6 +246,13 @@ final class Resolver {
         }
         Slice oldRow = stored == null ? null : stored.copy();
         Slice newRow = sent == null || oldRow == null ? sent : complete(table, sent, oldRow);
+        // Only a new copy can bring that value.
+        if (sent != null
+                && newRow != null
+                && newRow.length() != sent.length()
+                && Edits.makesRoomForRefused(sent, newRow)) {
+            return false;
+        }
         if (oldKey != null && !keepsKey) {
             change(table, oldKey, oldRow, null, rows);
         }

@@ -17,7 +17,7 @@ class LedgerTest {
         Ledger earlier = codec.decode(Codec.of(Earlier.class).encode(new Earlier(7, "stamp", List.of())));
         assertThat(earlier.revision()).isEqualTo(7);
         assertThat(earlier.with(List.of()).isSuspect()).isTrue();
-        assertThat(codec.decode(new Ledger(8, "stamp", List.of(), null).encode())
+        assertThat(codec.decode(new Ledger(8, "stamp", List.of(), null, List.of()).encode())
                         .isSuspect())
                 .isFalse();
     }
