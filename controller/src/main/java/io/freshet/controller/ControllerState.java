@@ -1,5 +1,9 @@
 package io.freshet.controller;
 
+import io.freshet.plan.TableDef;
+import io.freshet.core.SqlState;
+import java.util.TreeSet;
+import java.util.Set;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
@@ -79,6 +83,10 @@ final class ControllerState {
          */
         @Tag(11)
         record DisownSource(String source) implements Command {}
+
+        /** Unless the catalog has this new table, whose rows its source has committed, it never will, and the rows are freed. */
+        @Tag(20)
+        record AbortTable(long id, String source) implements Command {}
     }
 
     /** What a command did. */
@@ -114,12 +122,17 @@ final class ControllerState {
                 Membership membership,
                 CatalogReceipts.@Nullable Image receipts,
                 @Nullable Map<Long, String> unfreedTables,
-                Witness.@Nullable Image witness)
+                Witness.@Nullable Image witness,
+ @Nullable List<Long> abortedTables)
                 implements Image {}
     }
 
     private final Consumer<Membership> onMembership;
     private final Map<Long, String> unfreedTables = new TreeMap<>();
+
+    /** Their gateways may only be paused, for however long. */
+    private final Set<Long> abortedTables = new TreeSet<>();
+
     private Catalog catalog;
     private MomentLog moments = new MomentLog();
     private Placement placement = Placement.EMPTY;
@@ -187,6 +200,13 @@ final class ControllerState {
                 unfreedTables.remove(id);
                 yield new Effect.Noted();
             }
+            case Command.AbortTable(long id, String source) -> {
+                if (catalog.table(id).isEmpty()) {
+                    abortedTables.add(id);
+                    unfreedTables.put(id, source);
+                }
+                yield new Effect.Noted();
+            }
             case Command.Place place -> {
                 placement = placement.apply(place.change());
                 yield new Effect.Placed();
@@ -241,6 +261,7 @@ final class ControllerState {
 
     private Effect changeCatalog(List<CatalogChange> changes) {
         try {
+            changes.forEach(this::refuseIfAborted);
             Catalog before = catalog;
             catalog = catalog.apply(changes);
             before.sources().stream()
@@ -259,6 +280,15 @@ final class ControllerState {
         }
     }
 
+    private void refuseIfAborted(CatalogChange change) {
+        if (change instanceof CatalogChange.CreateTable(TableDef table) && abortedTables.contains(table.id())) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access because table " + table.qualifiedName()
+                            + " took too long to reach the catalog, and its rows were discarded");
+        }
+    }
+
     Checkpoint checkpoint() {
         return Checkpoint.of(Image.CODEC.encode(new Image.V1(
                 catalog.snapshot(),
@@ -267,7 +297,7 @@ final class ControllerState {
                 membership,
                 receipts.image(),
                 unfreedTables,
-                witness.image())));
+                witness.image(), List.copyOf(abortedTables))));
     }
 
     Restore restore() {
@@ -281,6 +311,8 @@ final class ControllerState {
                     witness = new Witness(image.witness());
                     unfreedTables.clear();
                     unfreedTables.putAll(Objects.requireNonNullElse(image.unfreedTables(), Map.of()));
+                    abortedTables.clear();
+                    abortedTables.addAll(Objects.requireNonNullElse(image.abortedTables(), List.of()));
                     membership = image.membership();
                     onMembership.accept(membership);
                 }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Sees to it that sources free the tables that the catalog has dropped. The gateway that dropped one tells its source
  * too, and has a period's start, but it may die first or find no primary. For the same reason it decides the DDL
- * behind a fence that a source has had for too long.
+ * behind a fence or a tentative table that a source has had for too long.
  */
 final class DroppedTables {
     private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -40,14 +40,20 @@ final class DroppedTables {
 
     /** The source asks until it has an answer. If the table is gone, that comes with the order to free it. */
     private void decide(SourceProbe probe, TableDef fenced) {
-        state.catalog().table(fenced.id()).ifPresent(table -> {
-            if (table.generation() > fenced.generation()) {
-                probe.announce(table);
-            } else {
-                log.accept(new Command.ChangeCatalog(
-                        List.of(new CatalogChange.PassFence(table.id(), table.generation()))));
-            }
-        });
+        TableDef table = state.catalog().table(fenced.id()).orElse(null);
+        if (table != null && table.generation() > fenced.generation()) {
+            probe.announce(table);
+        } else if (table != null) {
+            log.accept(new Command.ChangeCatalog(List.of(new CatalogChange.PassFence(table.id(), table.generation()))));
+        } else if (fenced.isTentative() && state.unfreedTables().containsKey(fenced.id())) {
+            free(probe, fenced.id());
+        } else if (fenced.isTentative()) {
+            log.accept(new Command.AbortTable(fenced.id(), fenced.source()));
+        }
+    }
+
+    private void free(SourceProbe probe, long id) {
+        probe.free(id, () -> log.accept(new Command.TableFreed(id)));
     }
 
     private void tellSources() {
@@ -55,7 +61,7 @@ final class DroppedTables {
         unfreed.forEach((id, source) -> {
             SourceProbe probe = probes.get(source);
             if (probe != null && seenBefore.contains(id)) {
-                probe.free(id, () -> log.accept(new Command.TableFreed(id)));
+                free(probe, id);
             }
         });
         seenBefore = Set.copyOf(unfreed.keySet());

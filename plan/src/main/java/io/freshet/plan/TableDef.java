@@ -97,6 +97,15 @@ public record TableDef(
         return atGeneration(generation() + 1);
     }
 
+    /** A new table as its own transaction knows it. The catalog's definition, if it ever has one, is of a later generation. */
+    public TableDef tentative() {
+        return atGeneration(-1);
+    }
+
+    public boolean isTentative() {
+        return generation() < 0;
+    }
+
     public boolean isFenced() {
         return generation() % 2 == 1;
     }

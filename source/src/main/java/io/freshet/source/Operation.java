@@ -21,7 +21,7 @@ public sealed interface Operation {
             case Change change -> Weights.of(change.write());
             case Load load -> Weights.of(load.table());
             case Read read -> Weights.of(read.scan());
-            case Drop _, Discard _, Alter _, Fence _ -> 0;
+            case Drop _, Alter _, Fence _ -> 0;
         };
     }
 
@@ -33,7 +33,7 @@ public sealed interface Operation {
                     case Change change -> change.parameters().length;
                     case Load load -> load.rows().byteSize();
                     case Read read -> read.parameters().length;
-                    case Drop _, Discard _, Alter _, Fence _ -> 0L;
+                    case Drop _, Alter _, Fence _ -> 0L;
                 };
     }
 
@@ -70,12 +70,11 @@ public sealed interface Operation {
 
     /**
      * Empties a table that has already left the catalog. From then on, whether or not this transaction commits, other
-     * operations on the table fail with 42P01.
+     * operations on the table fail with 42P01. A {@linkplain TableDef#tentative tentative} table is one that the catalog will never
+     * have, and its changes are never shown.
      */
     record Drop(TableDef table) implements Operation {}
 
-    /** Forgets a new table that the catalog has refused, and never will have. Its changes are no longer shown. */
-    record Discard(TableDef table) implements Operation {}
 
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless

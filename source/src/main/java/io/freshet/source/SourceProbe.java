@@ -57,8 +57,8 @@ public interface SourceProbe {
     }
 
     /**
-     * Hears, a few times a second, of each table that has been {@linkplain Operation.Fence fenced} for too long. The
-     * definition is the source's. A source that only follows its tables has no fences.
+     * Hears, a few times a second, of each table that has been {@linkplain Operation.Fence fenced} or tentative for too
+     * long. The definition is the source's. A source that only follows its tables has no fences.
      */
     default void onOverdueFence(Consumer<TableDef> listener) {}
 

@@ -1,5 +1,9 @@
 package io.freshet.e2e.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.freshet.source.SourceProbe;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Acknowledged writes and DDL have one serial order. */
 class DdlAndWritesSimulationTest {
+    private static final String NEW_CHANGES =
+            "SELECT string_agg(new_row ->> 'id', ',') FROM freshet.changes('a', 0, 1000000) WHERE table_name = 'new'";
+
     private Simulation sim;
     private SqlGateways gateways;
     private SqlClient one;
@@ -114,6 +121,14 @@ class DdlAndWritesSimulationTest {
     }
 
     @Test
+    void aNewTableKeepsNoDdlThatWasRolledBack() {
+        start(1);
+        succeed(two, "BEGIN; CREATE TABLE a.other (id int PRIMARY KEY); INSERT INTO a.other VALUES (1)");
+        succeed(two, "SAVEPOINT s; ALTER TABLE a.other ADD z int NOT NULL; TABLE a.other; ROLLBACK TO s; COMMIT");
+        succeed(two, "INSERT INTO a.other VALUES (2)");
+    }
+
+    @Test
     void theRowsOfATableThatTheCatalogRefusedAreNotAmongTheChanges() {
         start(1);
         succeed(one, "BEGIN; CREATE TABLE a.new (id int PRIMARY KEY); INSERT INTO a.new VALUES (1)");
@@ -123,11 +138,66 @@ class DdlAndWritesSimulationTest {
 
         assertThat(one.run("COMMIT").state()).isEqualTo("42P07");
         succeed(two, "INSERT INTO a.new VALUES (2)");
-        assertThat(succeed(
-                        two,
-                        "SELECT string_agg(new_row ->> 'id', ',') FROM freshet.changes('a', 0, 1000000)"
-                                + " WHERE table_name = 'new'"))
-                .isEqualTo("2");
+        assertThat(succeed(two, NEW_CHANGES)).isEqualTo("2");
+    }
+
+    /** Commits the rows of a new table, and leaves its gateway cut off before the catalog has heard of it. */
+    private List<SqlClient.Answer> strandNewTable(int rows) {
+        succeed(one, "BEGIN; CREATE TABLE a.new (id int PRIMARY KEY); INSERT INTO a.new SELECT generate_series(1, " + rows + ")");
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
+        List<SqlClient.Answer> commit = send(one, "COMMIT");
+        sim.runFor(ofSeconds(1));
+        return commit;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5000})
+    void theRowsOfADeadGatewaysNewTableAreNeverAmongTheChangesAndAreFreed(int rows) {
+        start(1);
+        SourceProbe probe = SourceProbe.connect(sim.tool("prober"), "a");
+        int tables = tablesWithRows(probe);
+        strandNewTable(rows);
+        assertThat(tablesWithRows(probe)).isEqualTo(tables + 1);
+        sim.node("gateway-1").kill();
+        List.of("a-1", "a-2", "a-3").forEach(voter -> sim.node(voter).restart());
+        sim.runFor(ofSeconds(2));
+        assertThat(succeed(two, NEW_CHANGES)).isNull();
+        assertThat(tablesWithRows(probe)).isEqualTo(tables);
+    }
+
+    private int tablesWithRows(SourceProbe probe) {
+        Optional<SourceProbe.Summary> summary = sim.await(done -> probe.summarize(ofSeconds(5), done));
+        return summary.orElseThrow().rowCounts().size();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, , 1", "8, 40001, "})
+    void aReadOfTheChangesWaitsForANewTablesFate(int seconds, @Nullable String state, @Nullable String changes) {
+        start(1);
+        List<SqlClient.Answer> commit = strandNewTable(1);
+        List<SqlClient.Answer> read = send(two, NEW_CHANGES);
+        sim.runFor(ofSeconds(seconds));
+        sim.network().heal();
+        assertThat(await(commit).state()).isEqualTo(state);
+        assertThat(await(read)).isEqualTo(new SqlClient.Answer(null, "", changes));
+        assertThat(two.run("SELECT id FROM a.new").value()).isEqualTo(changes);
+    }
+
+    @Test
+    void aNewTableKeepsItsRowsIfItsGatewayCannotTellTheSource() {
+        start(1);
+        strandNewTable(1);
+        sim.network().heal();
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
+        assertThat(succeed(two, NEW_CHANGES)).isEqualTo("1");
+        assertThat(succeed(two, "SELECT id FROM a.new")).isEqualTo("1");
+    }
+
+    @Test
+    void aTableThatItsOwnTransactionDropsHasNoChanges() {
+        start(1);
+        succeed(one, "CREATE TABLE a.new (id int PRIMARY KEY); INSERT INTO a.new VALUES (1); DROP TABLE a.new");
+        assertThat(succeed(two, NEW_CHANGES)).isNull();
     }
 
     static LongStream seeds() {

@@ -89,38 +89,53 @@ final class AlteredTables {
                 .toList();
     }
 
-    /** Fails with 23502 if a new table's rows, which have been committed but which nobody sees yet, lack a required value. */
-    CompletableFuture<?> checkNewTables(Job job) {
-        return Futures.all(byTable.values().stream()
-                .filter(Alteration::isNew)
-                .flatMap(table -> table.required().map(place -> checkFilled(job, table, place)))
+    /** Fails with 23502 if the rows that the transaction has given a new table lack a value that it has come to require. */
+    CompletableFuture<Done> checkNewTables(Job job, SourceWork sources) {
+        CompletableFuture<Done> checked = Futures.done();
+        for (Alteration table : byTable.values()) {
+            if (table.isNew && table.before.source().equals(sources.target())) {
+                for (int place : table.required().toList()) {
+                    checked = checked.thenCompose(_ -> checkFilled(job, sources, table, place));
+                }
+            }
+        }
+        return checked;
+    }
+
+    /**
+     * Tells the sources what the catalog has become. That lifts the fences, frees the dropped tables' rows, and decides the
+     * new tables that were {@code filled}.
+     */
+    CompletableFuture<?> announce(Job job, Catalog changed, List<TableDef> filled) {
+        Stream<TableDef> old =
+                byTable.values().stream().filter(table -> !table.isNew).map(Alteration::before);
+        return Futures.all(Stream.concat(old, filled.stream())
+                .flatMap(table -> newsOf(table, changed).map(news -> tell(job, table.source(), news)).stream())
                 .toList());
     }
 
-    /** Tells the sources what the catalog has become. That lifts the fences, and frees the dropped tables' rows. */
-    CompletableFuture<?> announce(Job job, Catalog changed) {
-        return Futures.all(byTable.values().stream()
-                .map(table -> {
-                    Optional<TableDef> present = changed.table(table.before.id());
-                    Operation news = present.<Operation>map(Operation.Alter::new)
-                            .orElseGet(() -> new Operation.Drop(table.before));
-                    return tell(job, table.before.source(), news);
-                })
-                .toList());
+    /** If another transaction has dropped the table since, that one tells the source. */
+    private Optional<Operation> newsOf(TableDef table, Catalog changed) {
+        Alteration alteration = byTable.get(table.id());
+        if (alteration != null && alteration.after == null) {
+            return Optional.of(new Operation.Drop(alteration.before));
+        }
+        return changed.table(table.id()).map(Operation.Alter::new);
     }
 
-    /** Has a source forget new tables whose rows it has committed, after the catalog has refused them. */
+    /** Has a source free new tables whose rows it has committed, after the catalog has refused them. */
     CompletableFuture<?> discard(Job job, List<TableDef> tables) {
         return Futures.all(tables.stream()
-                .map(table -> tell(job, table.source(), new Operation.Discard(table)))
+                .map(table -> tell(job, table.source(), new Operation.Drop(table.tentative())))
                 .toList());
     }
 
-    private CompletableFuture<Done> checkFilled(Job job, Alteration alteration, int place) {
+    private static CompletableFuture<Done> checkFilled(Job job, SourceWork sources, Alteration alteration, int place) {
         TableDef table = alteration.latest();
         Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
         Operation read = new Operation.Read(new Operation.Scan(table, isNull, List.of(), 1), new byte[0], 0);
-        return SourceWork.executeAlone(cluster, job, table.source(), List.of(read))
+        return sources.settle(job)
+                .thenCompose(_ -> sources.execute(job, table.source(), List.of(read)))
                 .thenApply(effects -> {
                     if (effects.getFirst().count() > 0) {
                         throw alteration.containsNulls(place).toException();

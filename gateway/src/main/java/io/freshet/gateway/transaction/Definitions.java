@@ -56,17 +56,26 @@ public final class Definitions {
     Catalog catalog() {
         Catalog latest = cluster.catalog();
         if (latest.version() != base.version()) {
-            overlaid = latest.apply(changes);
+            overlaid = latest.apply(tentatively(changes));
             visible = replaced.preview(overlaid);
             base = latest;
         }
         return visible;
     }
 
+    /** Statements that are bound to these new tables tell their source that the catalog may never have them. */
+    private static List<CatalogChange> tentatively(List<CatalogChange> changes) {
+        return changes.stream()
+                .map(change -> change instanceof CatalogChange.CreateTable(TableDef table)
+                        ? new CatalogChange.CreateTable(table.tentative())
+                        : change)
+                .toList();
+    }
+
     void add(List<CatalogChange> more) {
         Catalog before = catalog();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
-        overlaid = overlaid.apply(more);
+        overlaid = overlaid.apply(tentatively(more));
         changes.addAll(more);
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
@@ -133,7 +142,8 @@ public final class Definitions {
             bySource.computeIfAbsent(fence.table().source(), _ -> new ArrayList<>())
                     .add(fence);
         }
-        return bySource.isEmpty() ? Futures.done() : sources.prepare(job, bySource);
+        return altered.checkNewTables(job, sources)
+                .thenCompose(_ -> bySource.isEmpty() ? Futures.done() : sources.prepare(job, bySource));
     }
 
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
@@ -144,13 +154,12 @@ public final class Definitions {
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
         }
-        return altered.checkNewTables(job)
-                .thenCompose(_ -> changeCatalog(cluster, job, guarded, id))
+        return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : altered.discard(job, filled))
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
-                .thenCompose(changed -> altered.announce(job, changed))
+                .thenCompose(changed -> altered.announce(job, changed, filled))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(
                         job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));

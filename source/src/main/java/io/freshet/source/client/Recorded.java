@@ -61,7 +61,7 @@ record Recorded(
             case Operation.Change change -> change.write();
             case Operation.Load load -> load.table();
             case Operation.Read read -> read.digested() ? read : read.scan();
-            case Operation.Drop _, Operation.Discard _, Operation.Alter _, Operation.Fence _ -> operation;
+            case Operation.Drop _, Operation.Alter _, Operation.Fence _ -> operation;
         };
     }
 }

@@ -112,7 +112,7 @@ final class ReplicaStream implements SourceReader.RowStream {
         List<SourceReader.LoggedChange> changes = new ArrayList<>();
         for (ReadProtocol.Logged logged : log.transactions()) {
             Changes.of(logged.changes()).forEach((tableId, _, oldRow, newRow) -> {
-                // A table that has been forgotten takes its changes with it.
+                // A table that has been forgotten, or that the catalog never had, takes its changes with it.
                 if (tables.containsKey(tableId)) {
                     changes.add(new SourceReader.LoggedChange(
                             logged.position(),

@@ -51,7 +51,6 @@ final class StatementSlots {
             case Operation.Read read -> new WriterProtocol.ScanTemplate(read.scan(), read.digested());
             case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table());
             case Operation.Drop drop -> new WriterProtocol.DropTemplate(drop.table());
-            case Operation.Discard discard -> new WriterProtocol.DiscardTemplate(discard.table());
             case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table());
             case Operation.Fence fence -> new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty());
         };
@@ -62,7 +61,7 @@ final class StatementSlots {
             case Operation.Change change -> step(slot, template, change.parameters(), change.nowMicros(), null, step);
             case Operation.Read read -> step(slot, template, read.parameters(), read.nowMicros(), null, step);
             case Operation.Load load -> step(slot, template, NO_PARAMETERS, 0, load.rows(), step);
-            case Operation.Drop _, Operation.Discard _, Operation.Alter _, Operation.Fence _ ->
+            case Operation.Drop _, Operation.Alter _, Operation.Fence _ ->
                 step(slot, template, NO_PARAMETERS, 0, null, step);
         };
     }

@@ -43,8 +43,9 @@ public final class Statement {
                 || (template instanceof WriterProtocol.WriteTemplate(Write write) && write instanceof Write.Returning);
     }
 
+    /** Whether it drops a table that the catalog never had. */
     public boolean isDiscard() {
-        return template instanceof WriterProtocol.DiscardTemplate;
+        return isDrop() && template.table().isTentative();
     }
 
     public boolean isDrop() {
@@ -100,7 +101,7 @@ public final class Statement {
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
                 case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
-                case WriterProtocol.AlterTemplate _, WriterProtocol.DiscardTemplate _ ->
+                case WriterProtocol.AlterTemplate _ ->
                     new Compiled(_ -> _ -> true, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };

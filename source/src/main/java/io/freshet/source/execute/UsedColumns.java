@@ -34,7 +34,7 @@ final class UsedColumns {
             case WriterProtocol.LoadTemplate load ->
                 load.table().visiblePlaces().forEach(used.places::set);
             case WriterProtocol.DropTemplate _,
-                    WriterProtocol.DiscardTemplate _,
+                    
                     WriterProtocol.AlterTemplate _,
                     WriterProtocol.FenceTemplate _ -> {}
         }

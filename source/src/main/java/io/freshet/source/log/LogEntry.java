@@ -68,7 +68,7 @@ public sealed interface LogEntry {
     @Tag(10)
     record Fill(byte[] changes) implements LogEntry {}
 
-    /** Removes a captured table, or a new one that the catalog refused. Its id may be defined again. */
+    /** Removes a captured table. Its id may be defined again. */
     @Tag(11)
     record Forget(long tableId) implements LogEntry {}
 

@@ -22,6 +22,9 @@ interface ActiveRead {
     /** Nothing, until the session's {@link EntryReader} calls back. */
     record AwaitDisk() implements Step {}
 
+    /** Nothing, until more of the log has been replayed. */
+    record AwaitLog() implements Step {}
+
     /** Nothing, until the storage has room. */
     record AwaitRoom() implements Step {}
 

@@ -152,7 +152,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
                 && link.isWritable();
     }
 
-    /** Returns false if the read must wait for the disk. */
+    /** Returns false if the read must wait for the disk or the log. */
     private boolean step() {
         if (active == null) {
             if (!replica.hasTablesOf(
@@ -164,7 +164,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             active = start(reads.getFirst());
         }
         switch (active.nextStep()) {
-            case ActiveRead.AwaitDisk _ -> {
+            case ActiveRead.AwaitDisk _, ActiveRead.AwaitLog _ -> {
                 return false;
             }
             case ActiveRead.AwaitRoom _ -> {

@@ -23,16 +23,20 @@ final class Definitions {
         this.onChanged = onChanged;
     }
 
+    /** Null for a tentative table, whose logged definition may have DDL that its transaction rolled back. */
     @Nullable
     TableDef latest(long table) {
         TableDef known = proposed.get(table);
-        return known == null ? database.table(table).definition() : known;
+        TableDef latest = known == null ? database.table(table).definition() : known;
+        return latest == null || latest.isTentative() ? null : latest;
     }
 
-    /** Logs a definition that the catalog has, or that a new table will have, unless it is no news. */
+    /** Logs a definition that the catalog has, or a tentative one, unless it is no news. */
     void learn(TableDef table) {
         TableDef known = latest(table.id());
-        if (known == null || known.revision() < table.revision() || known.generation() < table.generation()) {
+        if (known == null
+                || (!table.isTentative()
+                        && (known.revision() < table.revision() || known.generation() < table.generation()))) {
             proposer.propose(merge(table));
         }
     }

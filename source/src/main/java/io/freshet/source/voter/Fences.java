@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import java.util.function.LongPredicate;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tables whose DDL has passed this source, and may or may not have committed in the catalog. Nothing can tell which
  * plans are still valid, so requests on such a table wait for the news. If its gateway brings none, the controller is asked.
+ * It is also asked about tentative tables, whose rows are committed ahead of the catalog. No request waits for those.
  */
 final class Fences {
     private static final Duration PERIOD = Duration.ofMillis(250);
@@ -29,12 +31,20 @@ final class Fences {
     private static final Duration IDLE_PATIENCE = Duration.ofSeconds(20);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(15);
 
+    /** How many periods a new table's gateway gets, once the rows are committed and the controller is within reach. */
+    private static final int TENTATIVE_PERIODS = 20;
+
     private final Env env;
+    private final LongPredicate isCommitting;
     private final Database database;
     private final Runnable onChanged;
     private final Map<Long, Fence> up = new LinkedHashMap<>();
     private final Set<Consumer<TableDef>> watchers = new LinkedHashSet<>();
     private final Timer ticker;
+
+        private final Map<Long, Tentative> tentative = new LinkedHashMap<>();
+
+    private record Tentative(TableDef table, int periods) {}
 
     /** One table's. */
     final class Fence {
@@ -70,9 +80,15 @@ final class Fences {
         }
     }
 
-    /** @param onChanged lets the requests that wait try again */
-    Fences(Env env, Database database, Runnable onChanged) {
+    /**
+     * Starts with the fences that the log has.
+     *
+     * @param isCommitting whether a long commit to a table is under way
+     * @param onChanged lets the requests that wait try again
+     */
+    Fences(Env env, Database database, LongPredicate isCommitting, Runnable onChanged) {
         this.env = env;
+        this.isCommitting = isCommitting;
         this.database = database;
         this.onChanged = onChanged;
         for (Table table : database.tables()) {
@@ -87,14 +103,20 @@ final class Fences {
     /** Takes note of a table's latest definition. */
     void follow(TableDef table) {
         Fence fence = up.get(table.id());
-        if (!table.isFenced() || database.table(table.id()).isRetired()) {
+        if (database.table(table.id()).isRetired()) {
+            lift(table.id());
+        } else if (table.isTentative()) {
+            tentative.put(table.id(), new Tentative(table, 0));
+        } else if (!table.isFenced()) {
             lift(table.id());
         } else if (fence == null || fence.table.generation() < table.generation()) {
+            tentative.remove(table.id());
             up.put(table.id(), new Fence(table));
         }
     }
 
     void lift(long table) {
+        tentative.remove(table);
         if (up.remove(table) != null) {
             env.execute(onChanged);
         }
@@ -121,6 +143,8 @@ final class Fences {
     /** Tells the watcher of each overdue fence, again and again, until the result is run. */
     Runnable watch(Consumer<TableDef> watcher) {
         watchers.add(watcher);
+        // It may be a new controller, which the gateways have only now been able to reach.
+        tentative.replaceAll((_, waiting) -> new Tentative(waiting.table, 0));
         return () -> watchers.remove(watcher);
     }
 
@@ -129,6 +153,12 @@ final class Fences {
     }
 
     private void tick() {
+        tentative.replaceAll((id, waiting) -> new Tentative(waiting.table, isCommitting.test(id) ? 0 : waiting.periods + 1));
+        for (Tentative waiting : tentative.values()) {
+            if (waiting.periods > TENTATIVE_PERIODS) {
+                watchers.forEach(watcher -> watcher.accept(waiting.table));
+            }
+        }
         for (Fence fence : up.values()) {
             if (fence.isOverdue()) {
                 watchers.forEach(watcher -> watcher.accept(fence.table));

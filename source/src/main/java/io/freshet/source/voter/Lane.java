@@ -136,10 +136,14 @@ final class Lane implements Committer.Guard {
     /** Nothing checks a job again once it has started, so one that commits goes ahead of a fence on any of its tables. */
     @Override
     public boolean allowsFence(TableDef table) {
-        return current == null
-                || !current.submission.commitsWrites()
-                || !(current.submission.uses(table.id())
-                        || current.job.workspace().uses(table.id()));
+        return !isCommitting(table.id());
+    }
+
+    /** Whether the running job commits a transaction that uses this table. */
+    boolean isCommitting(long table) {
+        return current != null
+                && current.submission.commitsWrites()
+                && (current.submission.uses(table) || current.job.workspace().uses(table));
     }
 
     void forget(Predicate<Submission.Owner> which) {

@@ -83,7 +83,7 @@ final class Scheduler {
         });
         long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);
         this.kept = new KeptWorkspaces(env, this::runParked);
-        this.fences = new Fences(env, database, this::runParked);
+        this.fences = new Fences(env, database, this::isCommitting, this::runParked);
         this.definitions = new Definitions(database, proposer, fences::follow);
         this.context = new ExecutionContext(
                 database,
@@ -301,7 +301,7 @@ final class Scheduler {
             if (announced != null) {
                 definitions.learn(announced);
             } else if (call.statement().isDiscard()) {
-                proposer.proposeLast(new LogEntry.Forget(call.statement().tableId()), () -> {});
+                free(call.statement().tableId(), () -> {});
             } else if (call.statement().isDrop()) {
                 retire(context.database().table(call.statement().tableId()));
                 proposer.propose(new LogEntry.Retire(call.statement().tableId()));
@@ -310,6 +310,10 @@ final class Scheduler {
                 }
             }
         }
+    }
+
+    private boolean isCommitting(long table) {
+        return lane.isCommitting(table);
     }
 
     private void retire(Table table) {
