@@ -1,9 +1,20 @@
-# A source that has forgotten uses positions again (open)
+# A source that had forgotten used positions again
 
-**How it shows.** After two of a source's three disks are lost, a new commit gets a position that was acknowledged before.
+**How it showed.** After two of a source's three disks were lost, a new commit got a position that had been acknowledged before. It was left over from
+[the views' side of the same loss](bug-view-goes-wrong-for-good-after-a-source-forgets.md), where the developer also saw by reading that a lagging worker could read the new history while the controller was away.
 
-**Cause.** The controller notices the loss and stops the source's views. The primary takes writes without the controller, and is not stopped by it.
+**Cause.** The controller's bookmark stopped only moments. The primary took writes without it.
 
-**Tried.** Nothing yet. The primary already hears the controller's bookmark, so it could refuse writes or jump to a fresh range then.
+**Fix.** A primary whose voters have mostly restarted logs a *doubt*, and answers nobody until the controller has checked its bookmark. If that fails, requests get `57P03` with the reason. So there is no new history
+for a worker to read. When no view reads the source any more it goes on, but from a position that is the time in microseconds, as after a restore. It skips so too after most voters came with empty folders,
+even if the bookmark holds: commits that came after the last moment may be gone.
 
-**Test.** `bugs/promise/source-that-forgot-uses-positions-again.py`, expected to fail.
+**Rejected.** Refusing only once the controller has spoken leaves the time before that, and all of it while the controller is away. Keeping the doubt in memory loses it at the next election, since any command clears the group's own.
+
+**Tests.** `ForgettingSimulationTest`. Two of its tests relied on writes to a source that has forgotten: one now expects them to be refused, and the other drops the views by name and not with their table.
+The source's own fixtures have no controller, so their probe stands in for it.
+
+**Cost.** After most of a source's voters restart, its writers wait for the controller, and get `57P03` after 10 s. A source that loses two disks has a gap in its positions, even if the third had everything.
+There is a new log entry, and a field in checkpoints.
+
+**Left.** Two folders that are old copies, not empty, and lack only commits that no moment had covered, look like any restart.

@@ -43,7 +43,10 @@ public interface SourceProbe {
         done.run();
     }
 
-    /** From now on gives positions only of a primary whose log leads through this place, or of any if it is null. */
+    /**
+     * For the controller alone. From now on the source goes on only with a log that leads through this place, or with any if
+     * it is null. One whose voters have mostly restarted waits to hear this.
+     */
     default void insistOn(@Nullable Bookmark bookmark) {}
 
     /** A place in a built-in source's log at or after every position given so far. */

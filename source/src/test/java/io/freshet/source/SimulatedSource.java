@@ -46,6 +46,8 @@ final class SimulatedSource {
         client = sim.tool("client");
         writer = SourceWriter.connect(client, NAME);
         probe = SourceProbe.connect(client, NAME);
+        // It stands in for the controller.
+        probe.insistOn(null);
         reader = SourceReader.connect(client, NAME);
         sim.runUntil(probe::isResponsive);
     }

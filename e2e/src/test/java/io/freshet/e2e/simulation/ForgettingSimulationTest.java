@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import java.util.Objects;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +34,7 @@ class ForgettingSimulationTest {
     private final SqlGateways sql = new SqlGateways(scenario);
     private final List<SimNode> source = nodes(sim.config().sourceVoters("a"));
     private final List<SimNode> stores = nodes(sim.config().storeVoters(1));
+    private final SqlClient writer = client();
     private int rows;
 
     @BeforeEach
@@ -41,6 +43,7 @@ class ForgettingSimulationTest {
         sql.run("CREATE TABLE a.ids (id int PRIMARY KEY)");
         sql.run("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a.ids");
         insert(10);
+        writer.run("SELECT 1");
     }
 
     @ParameterizedTest
@@ -52,27 +55,69 @@ class ForgettingSimulationTest {
         List<SimNode> away = controllerIsAway ? nodes(sim.config().names(Role.CONTROLLER)) : List.of();
         away.forEach(SimNode::kill);
         putBack(source, old);
-        IntStream.range(100, 130).forEach(id -> sql.run("INSERT INTO a.ids VALUES (" + id + ")"));
+        assertThat(refusalOfWrites()).contains(controllerIsAway ? "waits for the controller" : "has lost commits");
         away.forEach(SimNode::restart);
         sim.runFor(ofSeconds(5));
+        assertThat(refusalOfWrites()).contains("has lost commits");
 
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("210");
         assertThat(waitingFor("total")).contains("has lost commits");
         putBack(source, whole);
         insert(1);
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("231");
+        assertThat(commitOne()).as("no position is skipped").isLessThan(1000);
+    }
+
+    private String refusalOfWrites() {
+        sim.runFor(ofSeconds(2));
+        SqlClient.Answer answer = writer.run("INSERT INTO a.ids VALUES (100)");
+        assertThat(answer.state()).isEqualTo("57P03");
+        return answer.message();
+    }
+
+    private long commitOne() {
+        assertThat(writer.run("INSERT INTO a.ids VALUES (" + ++rows + ")").state()).isNull();
+        return Long.parseLong(Objects.requireNonNull(writer.run("SHOW freshet.last_commit").value()).substring(2));
+    }
+
+    @Test
+    void aSourceThatLosesTwoDisksUsesNoPositionAgainThoughTheControllerSawNoLaterOne() {
+        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
+        controllers.forEach(SimNode::kill);
+        source.getLast().kill();
+        sim.runFor(ofSeconds(2));
+        long lost = commitOne();
+        source.forEach(SimNode::kill);
+        source.subList(0, 2).forEach(voter -> voter.disk().wipe());
+        source.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
+        // The doubt outlasts those that had it first.
+        source.forEach(SimNode::restart);
+        controllers.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
+
+        rows--;
+        assertThat(commitOne()).isGreaterThan(lost);
+        insert(1);
     }
 
     @Test
     void aSourceThatHasForgottenServesNewViewsOnceTheOldAreDropped() {
         List<SimDisk.Copy> old = copies(source);
         insert(10);
+        long lost = commitOne();
+        sim.runFor(ofSeconds(1));
         putBack(source, old);
         sim.runFor(ofSeconds(3));
-        sql.run("DROP TABLE a.t CASCADE");
-        sql.run("DROP MATERIALIZED VIEW total");
+
+        sql.catalog().views().stream()
+                .filter(view -> view.sources().contains("a"))
+                .forEach(view -> sql.run("DROP MATERIALIZED VIEW IF EXISTS " + view.name() + " CASCADE"));
         sql.run("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a.ids");
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
+        rows = 10;
+        assertThat(commitOne()).isGreaterThan(lost);
+        insert(1);
     }
 
     @Test

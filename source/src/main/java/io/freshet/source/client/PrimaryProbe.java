@@ -29,6 +29,7 @@ public final class PrimaryProbe implements SourceProbe {
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private final Map<Long, Runnable> freeing = new HashMap<>();
     private @Nullable Bookmark bookmark;
+    private boolean insists;
     private boolean forgotten;
     private Consumer<TableDef> onOverdueFence = _ -> {};
     private long nextId;
@@ -61,6 +62,7 @@ public final class PrimaryProbe implements SourceProbe {
 
     @Override
     public void insistOn(@Nullable Bookmark place) {
+        insists = true;
         bookmark = place;
         forgotten = false;
         link.send(new ProbeProtocol.Recall(place));
@@ -161,7 +163,9 @@ public final class PrimaryProbe implements SourceProbe {
     private final class Session implements LeaderLink.Listener<ProbeProtocol.Reply> {
         @Override
         public void onConnected(String leader) {
-            link.send(new ProbeProtocol.Recall(bookmark));
+            if (insists) {
+link.send(new ProbeProtocol.Recall(bookmark));
+}
             questions.keySet().forEach(id -> link.send(new ProbeProtocol.Summarize(id)));
         }
 

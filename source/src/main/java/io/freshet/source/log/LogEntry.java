@@ -36,7 +36,7 @@ public sealed interface LogEntry {
     record Seal(long firstPiece, List<Receipt> receipts) implements LogEntry {}
 
     /**
-     * Whole transactions of a source whose positions are sparse.
+     * Whole transactions of a source whose positions are sparse. With none, it takes a built-in source to a fresh range.
      *
      * @param positions one for each transaction, ascending
      * @param head there is no other transaction up to this position
@@ -88,6 +88,10 @@ public sealed interface LogEntry {
     @Tag(15)
     record Answered(long writer, long below, long[] open) implements LogEntry {}
 
+    /** From now on the source is this sure of its past. It takes requests only while there is no doubt. */
+    @Tag(16)
+    record Doubting(Doubt doubt) implements LogEntry {}
+
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
 
@@ -108,7 +112,7 @@ public sealed interface LogEntry {
                     SparseSeal _,
                     EmptyCommit _,
                     Bar _,
-                    Answered _ -> this;
+                    Answered _, Doubting _ -> this;
         };
     }
 
@@ -129,7 +133,7 @@ public sealed interface LogEntry {
                     Index _,
                     EmptyCommit _,
                     Bar _,
-                    Answered _ -> before;
+                    Answered _, Doubting _ -> before;
         };
     }
 }

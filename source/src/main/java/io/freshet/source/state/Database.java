@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.source.log.Doubt;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.TransactionResult;
@@ -28,6 +29,8 @@ public final class Database implements MapOwner {
     private LogPoint point;
     /** The sequence number of the first staged piece, or 0 if there is none. */
     long firstPiece;
+
+    Doubt doubt = Doubt.NONE;
 
     /** What the state is for. */
     public enum Use {
@@ -70,6 +73,10 @@ public final class Database implements MapOwner {
     /** The sequence number of the first piece of the big transaction on its way, or 0 if there is none. */
     public long firstPiece() {
         return firstPiece;
+    }
+
+    public Doubt doubt() {
+        return doubt;
     }
 
     /** About how many bytes the rows take. */
@@ -119,6 +126,7 @@ public final class Database implements MapOwner {
                 addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
             case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
             case LogEntry.Answered answered -> receipts.retain(answered);
+            case LogEntry.Doubting doubting -> doubt = doubting.doubt();
             case LogEntry.SparseCommits _, LogEntry.Fill _ -> {}
             case LogEntry.Forget forget -> {
                 tables.remove(forget.tableId());

@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.source.log.Doubt;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
@@ -104,6 +105,7 @@ public final class DatabaseLoader implements MapOwner {
         ImagePiece.Header saved = Check.notNull(header, "the image's header");
         Database database = new Database(use, saved.point());
         database.firstPiece = saved.firstPiece();
+        database.doubt = Objects.requireNonNullElse(saved.doubt(), Doubt.NONE);
         if (use == Database.Use.VOTER) {
             database.receipts().load(saved.receipts(), saved.fates());
         }

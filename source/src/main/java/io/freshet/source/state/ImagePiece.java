@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.source.log.Doubt;
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
@@ -28,7 +29,7 @@ sealed interface ImagePiece {
             long firstPiece,
             List<StagedHeader> staged,
             List<Receipts.Issued> receipts,
-            Fates.@Nullable Image fates)
+            Fates.@Nullable Image fates, @Nullable Doubt doubt)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */

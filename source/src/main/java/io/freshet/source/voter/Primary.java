@@ -27,6 +27,7 @@ final class Primary {
     private final EntryWindow window;
     private final Acknowledgements acknowledgements;
     private final Proposer proposer;
+    private final Continuity continuity;
     private final Scheduler scheduler;
 
     private final Feeds feeds;
@@ -42,7 +43,8 @@ final class Primary {
         // An earlier primary may have acknowledged any entry that this one inherited.
         this.acknowledgements = new Acknowledgements(env, database.point().head());
         this.proposer = new Proposer(env, group, database, acknowledgements);
-        this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, slice);
+        this.continuity = new Continuity(env, group, database, proposer);
+        this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, continuity, slice);
         if (database.firstPiece() != 0) {
             proposer.propose(new LogEntry.Discard());
         }
@@ -58,7 +60,7 @@ final class Primary {
     }
 
     Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {
-        return new ProbeSession(link, group, acknowledgements, feeds, scheduler, this::summarize);
+        return new ProbeSession(link, group, acknowledgements, continuity, feeds, scheduler, this::summarize);
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
@@ -90,6 +92,7 @@ final class Primary {
     /** Leaves the database as the committed log made it. Writers learn the fate of the rest from the next primary. */
     void stop() {
         feeds.stop();
+        continuity.stop();
         scheduler.stop();
         acknowledgements.stop();
         proposer.stop();
@@ -97,6 +100,12 @@ final class Primary {
     }
 
     private void summarize(Consumer<SourceProbe.Summary> answer) {
+        if (!continuity.isSure()) {
+            if (continuity.refusal() == null) {
+                continuity.await(() -> summarize(answer));
+            }
+            return;
+        }
         Map<Long, Long> rowCounts = new TreeMap<>();
         for (Table table : database.tables()) {
             if (table.rowCount() > 0) {

@@ -17,22 +17,24 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final Link<ProbeProtocol.Reply> link;
     private final ReplicatedGroup<LogPoint> group;
     private final Acknowledgements acknowledgements;
+    private final Continuity continuity;
     private final Feeds feeds;
     private final Scheduler scheduler;
     private final Runnable unwatchFences;
     private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
-    private boolean continues;
 
     ProbeSession(
             Link<ProbeProtocol.Reply> link,
             ReplicatedGroup<LogPoint> group,
             Acknowledgements acknowledgements,
+            Continuity continuity,
             Feeds feeds,
             Scheduler scheduler,
             Consumer<Consumer<SourceProbe.Summary>> summaries) {
         this.link = link;
         this.group = group;
+        this.continuity = continuity;
         this.feeds = feeds;
         this.scheduler = scheduler;
         this.summaries = summaries;
@@ -44,7 +46,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     public void onMessage(ProbeProtocol.Request request) {
         switch (request) {
             case ProbeProtocol.Recall recall -> recall(recall.bookmark());
-            case ProbeProtocol.Hold _ when !continues -> {}
+            case ProbeProtocol.Hold _ when !continuity.isSure() -> {}
             case ProbeProtocol.Hold hold -> {
                 holds.put(hold.id(), acknowledgements.hold(hold.nanos()));
                 link.send(new ProbeProtocol.Held(hold.id(), acknowledgements.acknowledged(), group.bookmark()));
@@ -80,16 +82,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     }
 
     private void recall(@Nullable Bookmark bookmark) {
-        continues = bookmark == null || group.continues(bookmark);
-        if (continues) {
-            link.send(new ProbeProtocol.Recalled(bookmark, true));
-        } else {
-            group.readBarrier(leading -> {
-                if (leading) {
-                    link.send(new ProbeProtocol.Recalled(bookmark, false));
-                }
-            });
-        }
+        continuity.check(bookmark, continues -> link.send(new ProbeProtocol.Recalled(bookmark, continues)));
     }
 
     private void release(long id) {

@@ -121,11 +121,19 @@ final class Proposer {
      */
     void seal(LogEntry.Seal seal, Runnable onCommitted, LongConsumer answer) {
         proposeLast(seal, () -> {
-            long position = ++head;
+            long position = database.point().head();
+ head = Math.max(head, position);
             acknowledgements.await(position, 0, () -> answer.accept(position));
             onCommitted.run();
             confirm(0);
         });
+    }
+
+    /** Leaves every position up to this one unused. */
+    void skipTo(long position) {
+        flush();
+        head = position;
+        propose(new LogEntry.SparseCommits(new long[0], new int[0], new byte[0], position), () -> confirm(0));
     }
 
     void onApplied(LogEntry entry) {

@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Heap;
@@ -51,6 +52,7 @@ final class Scheduler {
     private final Proposer proposer;
     private final KeptWorkspaces kept;
     private final Clearance clearance;
+    private final Continuity continuity;
     private final Fences fences;
     private final RoomForRows roomForRows;
     private final Definitions definitions;
@@ -74,6 +76,7 @@ final class Scheduler {
             Database database,
             Proposer proposer,
             Acknowledgements acknowledgements,
+            Continuity continuity,
             TimeSlice slice) {
         RecentWrites recentWrites = new RecentWrites();
         IndexAdvisor advisor = new IndexAdvisor(index -> {
@@ -96,6 +99,7 @@ final class Scheduler {
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
+        this.continuity = continuity;
         this.clearance = new Clearance(database, proposer, this::runParked);
         this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance, definitions);
         this.lane = new Lane(env, storage, context, proposer, committer, kept, this::holdBeforeLane, this::runParked);
@@ -160,7 +164,11 @@ final class Scheduler {
     }
 
     void decide(WriterProtocol.Decide question, Consumer<Fate> answer) {
-        clearance.decide(question.transaction(), question.bars(), answer);
+        if (continuity.isSure()) {
+            clearance.decide(question.transaction(), question.bars(), answer);
+        } else {
+            continuity.await(() -> decide(question, answer));
+        }
     }
 
     /** Drops whatever waits, runs or is kept for these transactions. A commit that has been proposed goes ahead. */
@@ -199,7 +207,9 @@ final class Scheduler {
         if (submission.session().isClosed()) {
             return;
         }
-        if (lane.isSealing() || clearance.isDeciding(submission)) {
+        if (!continuity.isSure()) {
+            holdInDoubt(submission);
+        } else if (lane.isSealing() || clearance.isDeciding(submission)) {
             parked.add(submission);
         } else if (proposer.isBacklogged()) {
             parked.add(submission);
@@ -217,6 +227,18 @@ final class Scheduler {
             } else {
                 runAtOnce(submission);
             }
+        }
+    }
+
+    private void holdInDoubt(Submission submission) {
+        SqlError refusal = continuity.refusal();
+        if (refusal == null) {
+            parked.add(submission);
+            continuity.await(retryParked);
+        } else {
+            // The receipt of an earlier copy may be among what is lost.
+            boolean isRepeat = submission.run().stamp().mayHaveReceipt();
+            submission.fail(List.of(), isRepeat ? LeaderWriter.unknown(refusal) : refusal);
         }
     }
 

@@ -35,7 +35,7 @@ public final class ProbeProtocol {
     @Tag(5)
     public record Free(long tableId) implements Request {}
 
-    /** Comes first in a session. A primary whose log doesn't lead through the bookmark answers no {@link Hold}. */
+    /** Comes first in the controller's sessions. A primary whose log doesn't lead through the bookmark answers nobody. */
     @Tag(6)
     public record Recall(@Nullable Bookmark bookmark) implements Request {}
 

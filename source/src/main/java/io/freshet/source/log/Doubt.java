@@ -1,0 +1,15 @@
+package io.freshet.source.log;
+
+import io.freshet.core.codec.Tag;
+
+/** Whether a source may have forgotten commits. */
+public enum Doubt {
+    @Tag(1)
+    NONE,
+    /** Most voters have restarted, perhaps on old copies of their folders. */
+    @Tag(2)
+    UNPROVEN,
+    /** Commits are gone, or may be without a trace. Nobody knows the last position that was used. */
+    @Tag(3)
+    LOST
+}

@@ -1,0 +1,141 @@
+package io.freshet.source.voter;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.freshet.consensus.Bookmark;
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.source.log.Doubt;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a source that may have forgotten commits from answering, and from using their positions again. Voters can't tell
+ * that most of their folders are old, so after they have restarted the controller's bookmark decides. The doubt is logged,
+ * since the group's own {@link ReplicatedGroup#memory} ends with its next command.
+ */
+final class Continuity {
+    private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
+
+    /** As long as a writer waits for a leader. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final Env env;
+    private final ReplicatedGroup<LogPoint> group;
+    private final Proposer proposer;
+    private final Timer patience;
+    private final Set<Runnable> waiting = new LinkedHashSet<>();
+    private Doubt doubt;
+    private @Nullable SqlError refusal;
+    private long checks;
+
+    /** Make it before anything else is proposed. */
+    Continuity(Env env, ReplicatedGroup<LogPoint> group, Database database, Proposer proposer) {
+        this.env = env;
+        this.group = group;
+        this.proposer = proposer;
+        this.doubt = database.doubt();
+        Doubt own = ownDoubt();
+        if (own.compareTo(doubt) > 0) {
+            doubt = own;
+            proposer.propose(new LogEntry.Doubting(own));
+        }
+        this.patience = env.schedule(PATIENCE, this::losePatience);
+    }
+
+    private Doubt ownDoubt() {
+        if (group.memory() == ReplicatedGroup.Memory.UNBROKEN) {
+            return Doubt.NONE;
+        }
+        boolean isNew = proposer.head() == LogPoint.origin(env.config()).head();
+        return group.memory() == ReplicatedGroup.Memory.LOST && !isNew ? Doubt.LOST : Doubt.UNPROVEN;
+    }
+
+    boolean isSure() {
+        return doubt == Doubt.NONE;
+    }
+
+    /** Why requests fail, once waiting for the doubt to end is no use. */
+    @Nullable
+    SqlError refusal() {
+        return refusal;
+    }
+
+    /** Calls back once, when the doubt has ended or there is a new {@link #refusal}. */
+    void await(Runnable retry) {
+        waiting.add(retry);
+    }
+
+    /**
+     * Answers whether the log leads through the controller's bookmark. If it does, or the controller no longer needs it to,
+     * the source goes on. A deposed primary gives no verdict against its log, since it can't commit one.
+     */
+    void check(@Nullable Bookmark bookmark, Consumer<Boolean> continues) {
+        long check = ++checks;
+        if (bookmark != null && !group.continues(bookmark)) {
+            doubt = Doubt.LOST;
+            proposer.proposeLast(new LogEntry.Doubting(Doubt.LOST), () -> {
+                refuse(
+                        "has lost commits that views have read",
+                        "Put back its voters' folders, restore a backup, or drop every view that reads it.");
+                continues.accept(false);
+            });
+        } else if (isSure()) {
+            continues.accept(true);
+        } else {
+            if (doubt == Doubt.LOST) {
+                skipUsedPositions();
+            }
+            proposer.proposeLast(new LogEntry.Doubting(Doubt.NONE), () -> {
+                if (check == checks) {
+                    doubt = Doubt.NONE;
+                    refusal = null;
+                    release();
+                    continues.accept(true);
+                }
+            });
+        }
+    }
+
+    void stop() {
+        patience.cancel();
+        waiting.clear();
+    }
+
+    /** Microseconds count faster than a source commits, so the time is beyond every position, even of an earlier skip. */
+    private void skipUsedPositions() {
+        long fresh = Math.max(proposer.head() + 1, env.wallMicros());
+        LOG.warn("This source may have lost commits after position {}. It goes on from {}.", proposer.head(), fresh);
+        proposer.skipTo(fresh);
+    }
+
+    private void losePatience() {
+        if (!isSure() && refusal == null) {
+            refuse(
+                    "waits for the controller",
+                    "Most of its voters have restarted, and only the controller can tell that their disks forgot nothing.");
+        }
+    }
+
+    private void refuse(String trouble, String detail) {
+        refusal = new SqlError(
+                SqlState.CANNOT_CONNECT_NOW, "source \"" + env.self().source() + "\" " + trouble, detail);
+        release();
+    }
+
+    private void release() {
+        List<Runnable> due = List.copyOf(waiting);
+        waiting.clear();
+        due.forEach(Runnable::run);
+    }
+}
