@@ -81,9 +81,16 @@ public final class CopyEncoder implements RowEncoder {
     /** As in PostgreSQL it shares a message with the first row, and psycopg relies on that. */
     private void writeSignatureOnce(ByteBuf out) {
         if (signaturePending) {
-            signaturePending = false;
-            out.writeBytes(BinaryReader.SIGNATURE).writeInt(0).writeInt(0);
+            out.writeBytes(takePreamble());
         }
+    }
+
+    /** The signature is followed by two zero words, for no flags and no extension. */
+    @Override
+    public byte[] takePreamble() {
+        int length = signaturePending ? BinaryReader.SIGNATURE.length + 2 * Integer.BYTES : 0;
+        signaturePending = false;
+        return Arrays.copyOf(BinaryReader.SIGNATURE, length);
     }
 
     private boolean binary() {

@@ -84,7 +84,11 @@ public final class Output {
     }
 
     public void write(byte[] bytes) {
-        buffer(bytes.length).writeBytes(bytes);
+        write(bytes, 0);
+    }
+
+    public void write(byte[] bytes, int from) {
+        buffer(bytes.length - from).writeBytes(bytes, from, bytes.length - from);
     }
 
     private ByteBuf buffer(int capacity) {

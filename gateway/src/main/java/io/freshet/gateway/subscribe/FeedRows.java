@@ -1,5 +1,7 @@
 package io.freshet.gateway.subscribe;
 
+import java.nio.ByteBuffer;
+import io.freshet.gateway.net.Output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.row.RowBatch;
@@ -35,7 +37,18 @@ public final class FeedRows implements RowSource {
      */
     public static UpdateFormat format(Feed feed, RowEncoder encoder, Object key) {
         int width = feed.view().columns().size();
+        byte[] preamble = encoder.takePreamble();
         return new UpdateFormat() {
+            @Override
+            public int open(byte[] first, Output output) {
+                ByteBuffer message = ByteBuffer.wrap(first);
+                output.buffer()
+                        .writeByte(message.get())
+                        .writeInt(message.getInt() + preamble.length)
+                        .writeBytes(preamble);
+                return message.position();
+            }
+
             @Override
             public Object key() {
                 return key;

@@ -34,6 +34,7 @@ public final class FeedWriter {
     private @Nullable Piece longPiece;
 
     private int written;
+    private boolean opened;
 
     private FeedWriter(Job job, Feed feed, UpdateFormat format, Output output) {
         this.job = job;
@@ -102,12 +103,13 @@ public final class FeedWriter {
     private boolean writeSome(Piece piece) {
         byte[] bytes = piece.bytes();
         if (bytes.length <= LONG_BYTES) {
-            output.write(bytes);
+            output.write(bytes, openWith(bytes));
             return true;
         }
         if (longPiece == null) {
             piece.hold();
             longPiece = piece;
+            written = openWith(bytes);
         }
         int length = Math.min(TURN_BYTES, bytes.length - written);
         output.buffer().writeBytes(bytes, written, length);
@@ -118,6 +120,14 @@ public final class FeedWriter {
             written = 0;
         }
         return written == 0;
+    }
+
+    private int openWith(byte[] bytes) {
+        if (opened || bytes.length == 0) {
+            return 0;
+        }
+        opened = true;
+        return format.open(bytes, output);
     }
 
     /** What follows the stream, such as its error, can't be read if it comes in the middle of a line. */

@@ -1,5 +1,6 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.gateway.net.Output;
 import io.freshet.mirror.Update;
 
 /**
@@ -17,6 +18,11 @@ public interface UpdateFormat {
 
     static int pieces(Update update) {
         return Math.max(1, update.changes().size());
+    }
+
+    /** Writes what a stream has in place of the start of its first bytes, and says how many of those that stands for. */
+    default int open(byte[] first, Output output) {
+        return 0;
     }
 
     /** Hears that its stream has ended with only some pieces of an update written. */

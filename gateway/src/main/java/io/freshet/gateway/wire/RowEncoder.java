@@ -12,6 +12,11 @@ import java.util.List;
 public interface RowEncoder {
     void encode(RowReader row, ByteBuf out);
 
+    /** Takes away the bytes that the first row's message would start with, so that every row is encoded alike. */
+    default byte[] takePreamble() {
+        return new byte[0];
+    }
+
     /** Writes DataRow messages. A row may have more values than there are columns, and those are left out. */
     static RowEncoder dataRows(List<ColumnDef> columns, Formats formats) {
         ValueType[] types = new ValueType[columns.size()];
