@@ -1,5 +1,8 @@
 package io.freshet.e2e.client;
 
+import org.postgresql.copy.CopyIn;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -188,13 +191,83 @@ class SmallGatewayTest {
                         .toList());
     }
 
-    /** How many rows of one commit each subscriber gets. None reads before it has been made. */
+    @Test
+    void aBigStepIsNotCopiedForEachSetOfColumns() throws Exception {
+        List<String> columns = IntStream.range(0, 7).mapToObj(place -> "c" + place).toList();
+        IntFunction<String> filter = subscriber -> IntStream.range(0, columns.size())
+                .filter(place -> ((subscriber + 1) >> place & 1) == 1)
+                .mapToObj(place -> columns.get(place) + " = 1")
+                .collect(Collectors.joining(" AND "));
+        String rows = "SELECT n, n, repeat(md5(n::text), 30)" + ", least(n - 1, 1)".repeat(columns.size())
+                + " FROM generate_series(1, 4000) n";
+        assertThat(delivered("keyed", ", " + String.join(" int, ", columns) + " int", 100, filter, rows))
+                .containsOnly(3999);
+    }
+
+    @Test
+    void aCopyCountsItsMessages() throws Exception {
+        List<Client> clients = new ArrayList<>();
+        try (Client bystander = connect(1);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            bystander.run("CREATE TABLE a.dripped (id int PRIMARY KEY, body text)");
+            byte[] drop = {'x'};
+            List<Future<?>> copies = new ArrayList<>();
+            while (clients.size() < 24) {
+                Client client = connect(1);
+                clients.add(client);
+                copies.add(threads.submit(() -> {
+                    CopyIn copy = client.driver().getCopyAPI().copyIn("COPY a.dripped FROM STDIN");
+                    for (int i = 0; i < 700_000; i++) {
+                        copy.writeToCopy(drop, 0, 1);
+                    }
+                    copy.flushCopy();
+                    return null;
+                }));
+            }
+            for (Future<?> copy : copies) {
+                copy.get();
+            }
+            assertThat(bystander.value("SELECT pg_sleep(1)")).isEmpty();
+        } finally {
+            for (Client client : clients) {
+                client.jdbc().abort(Runnable::run);
+            }
+        }
+    }
+
+    @Test
+    void anHttpFilterCountsItsValues() throws Exception {
+        try (Client bystander = connect(1)) {
+            bystander.run(
+                    "CREATE TABLE a.amounts (n numeric PRIMARY KEY)",
+                    "CREATE MATERIALIZED VIEW amounts AS TABLE a.amounts");
+            List<Stream<String>> streams = new ArrayList<>();
+            try {
+                while (streams.size() < 12) {
+                    String values = IntStream.range(0, 1000)
+                            .mapToObj(n -> "n=" + (n + 1000 * streams.size()) + "e130000")
+                            .collect(Collectors.joining("&"));
+                    streams.add(Site.of(cluster.gateway(1)).lines("/views/amounts/changes?" + values));
+                }
+                assertThat(bystander.value("SELECT 1")).isEqualTo("1");
+            } finally {
+                streams.forEach(Stream::close);
+            }
+        }
+    }
+
     private static List<Integer> delivered(String view, int subscribers, IntFunction<String> filter, String rows)
+            throws Exception {
+        return delivered(view, "", subscribers, filter, rows);
+    }
+
+    /** How many rows of one commit each subscriber gets. None reads before it has been made. */
+    private static List<Integer> delivered(String view, String moreColumns, int subscribers, IntFunction<String> filter, String rows)
             throws Exception {
         List<Client> clients = new ArrayList<>();
         try (Client writer = connect(2)) {
             writer.run(
-                    "CREATE TABLE a." + view + " (id int PRIMARY KEY, amount int, body text)",
+                    "CREATE TABLE a." + view + " (id int PRIMARY KEY, amount int, body text" + moreColumns + ")",
                     "CREATE MATERIALIZED VIEW " + view + " AS TABLE a." + view);
             List<CopyOut> streams = new ArrayList<>();
             for (int i = 0; i < subscribers; i++) {

@@ -1,5 +1,9 @@
 package io.freshet.gateway.http;
 
+import java.util.concurrent.CompletableFuture;
+import io.freshet.source.Weights;
+import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.async.Job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.Frontier;
@@ -35,7 +39,22 @@ record ViewRequest(
         @Nullable Frontier after) {
     private static final String AFTER = "freshet.after";
 
-    static ViewRequest parse(Exchange exchange, Catalog catalog, String name, User user) {
+    /** What a comparison takes once it is compiled, apart from its value. */
+    private static final int BYTES_PER_VALUE = 512;
+
+    /** The value itself, and the form in which it is compared. */
+    private static final int COPIES = 2;
+
+    private static final int LIGHT_URI_CHARACTERS = 1024;
+
+    /** A few characters can stand for a big value, so the job holds the filter's memory, and a long one is read off the loop. */
+    static CompletableFuture<ViewRequest> parse(Job job, Exchange exchange, Catalog catalog, String name, User user) {
+        return job.compute(
+                exchange.request().uri().length() > LIGHT_URI_CHARACTERS,
+                () -> parse(job.memory(), exchange, catalog, name, user));
+    }
+
+    private static ViewRequest parse(Claim memory, Exchange exchange, Catalog catalog, String name, User user) {
         ViewDef view = catalog.view(name)
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist"));
         user.check(catalog, Privilege.SELECT, view.id());
@@ -46,6 +65,10 @@ record ViewRequest(
             if (column >= 0) {
                 conditions.add(Exprs.or(values.stream()
                         .map(value -> Exchange.wellFormed(() -> equality(view, column, value)))
+                        .map(comparison -> {
+                            memory.add(BYTES_PER_VALUE + COPIES * Weights.of(comparison));
+                            return comparison;
+                        })
                         .toList()));
             } else if (parameter.startsWith("freshet.")) {
                 settings.put(parameter, values.getLast());

@@ -36,14 +36,13 @@ final class ViewRoutes {
     }
 
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
-        return cluster.withCurrentCatalog(job, () -> {
-                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
+        return cluster.withCurrentCatalog(job, () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user).thenCompose(request -> {
                     CompletableFuture<ViewRows> read = job.await(cluster.mirror()
                             .read(request.view(), request.filter(), cluster.minFrontier(request.settings())));
                     return cluster.failingRows()
                             .name(job, user, List.of(request.view()), read)
                             .thenApply(rows -> new Contents(request.view(), rows));
-                })
+                }))
                 .thenCompose(contents -> send(job, exchange, contents, user));
     }
 
@@ -81,8 +80,7 @@ final class ViewRoutes {
 
     /** A request has no session to end, so the stream lasts only while {@code login} would still let it in. */
     CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user, Consumer<Catalog> login) {
-        return cluster.withCurrentCatalog(job, () -> {
-                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
+        return cluster.withCurrentCatalog(job, () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user).thenCompose(request -> {
                     SubscriptionRequest subscription = new SubscriptionRequest(
                             request.view(),
                             request.filter(),
@@ -96,7 +94,7 @@ final class ViewRoutes {
                         }
                     });
                     return cluster.failingRows().name(job, user, List.of(request.view()), opened);
-                })
+                }))
                 .thenCompose(feed -> stream(job, exchange, feed));
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import java.util.function.BooleanSupplier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -24,7 +25,11 @@ import java.util.function.Supplier;
 final class CopyInput {
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int LIGHT_CHUNK_BYTES = 16 << 10;
+    private static final int BYTES_PER_MESSAGE = 32;
     private static final int MAX_UNANSWERED_LOADS = 4;
+
+    /** Defaults can make rows far bigger than their input. */
+    private static final long MAX_UNANSWERED_BYTES = 8 << 20;
 
     private final Session session;
     private final Job job;
@@ -34,6 +39,7 @@ final class CopyInput {
     private final Queue<CompletableFuture<?>> loading = new ArrayDeque<>();
     private List<byte[]> chunk = new ArrayList<>();
     private int chunkBytes;
+    private long unansweredBytes;
     private long rows;
 
     CopyInput(Session session, Job job, SourceWork source, TableDef table, CopyLoader loader) {
@@ -55,7 +61,8 @@ final class CopyInput {
             case null -> Futures.againAfter(session.inbox.await(job));
             case Frontend.CopyData(byte[] bytes) -> {
                 chunk.add(bytes);
-                chunkBytes += bytes.length;
+                chunkBytes += BYTES_PER_MESSAGE + bytes.length;
+                job.memory().add(BYTES_PER_MESSAGE + bytes.length);
                 yield chunkBytes < CHUNK_BYTES ? Futures.again() : parse(false).thenCompose(this::load);
             }
             case Frontend.CopyDone _ -> parse(true).thenCompose(this::finish);
@@ -73,13 +80,15 @@ final class CopyInput {
 
     private CompletableFuture<RowBatch> parse(boolean last) {
         List<byte[]> pieces = chunk;
-        boolean heavy = chunkBytes > LIGHT_CHUNK_BYTES;
+        int bytes = chunkBytes;
+        boolean heavy = bytes > LIGHT_CHUNK_BYTES;
         chunk = new ArrayList<>();
         chunkBytes = 0;
         Supplier<RowBatch> read = () -> loader.read(pieces, last);
         // The loader can't start a chunk again, so it is never broken off.
         return (heavy ? job.offload(read) : CompletableFuture.completedFuture(Allowance.within(read)))
                 .thenApply(batch -> {
+                    job.memory().add(batch.byteSize() - bytes);
                     rows += batch.size();
                     session.cluster.meters().copiedRows().increment(batch.size());
                     return batch;
@@ -87,15 +96,26 @@ final class CopyInput {
     }
 
     private CompletableFuture<Boolean> load(RowBatch batch) {
-        if (rows == batch.size()) {
-            job.memory().add((MAX_UNANSWERED_LOADS + 2L) * CHUNK_BYTES);
-        }
-        loading.add(source.write(job, List.of(new Operation.Load(table, batch))));
-        return loading.size() < MAX_UNANSWERED_LOADS ? Futures.again() : Futures.againAfter(loading.remove());
+        int bytes = batch.byteSize();
+        unansweredBytes += bytes;
+        loading.add(source.write(job, List.of(new Operation.Load(table, batch))).thenRun(() -> {
+            unansweredBytes -= bytes;
+            job.memory().add(-bytes);
+        }));
+        return awaitLoads(() -> loading.size() < MAX_UNANSWERED_LOADS && unansweredBytes < MAX_UNANSWERED_BYTES)
+                .thenApply(_ -> true);
     }
 
+    private CompletableFuture<Done> awaitLoads(BooleanSupplier enough) {
+        return Futures.repeat(() -> enough.getAsBoolean() ? Futures.stop() : Futures.againAfter(loading.remove()));
+    }
+
+    /** What is queued outlives the job, and with it the claim on its memory. */
     private CompletableFuture<Boolean> finish(RowBatch last) {
-        return Futures.repeat(() -> loading.isEmpty() ? Futures.stop() : Futures.againAfter(loading.remove()))
+        if (last.byteSize() > CHUNK_BYTES) {
+            return load(last).thenCompose(_ -> finish(RowBatch.EMPTY));
+        }
+        return awaitLoads(loading::isEmpty)
                 .thenApply(_ -> {
                     if (loader.emptyRows() > 0) {
                         session.notice("empty rows skipped: " + loader.emptyRows());

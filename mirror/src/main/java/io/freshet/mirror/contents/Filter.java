@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
@@ -68,6 +69,18 @@ public final class Filter {
 
     public Slice key() {
         return key;
+    }
+
+    /** Of any rows, those that have the key and pass. Error rows are left out. */
+    public RowBatch apply(RowBatch rows) {
+        RowBuilder scratch = new RowBuilder();
+        RowBatch.Builder keyed = RowBatch.builder();
+        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+            if (!ErrorRows.isError(row) && keyColumns.keyOf(row, scratch).equals(key)) {
+                keyed.add(row);
+            }
+        }
+        return applyResidual(keyed.build());
     }
 
     /**

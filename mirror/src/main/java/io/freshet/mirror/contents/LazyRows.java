@@ -12,12 +12,12 @@ public abstract class LazyRows extends AbstractList<RowBatch> {
         return rows instanceof LazyRows ? 0 : Batches.byteSize(rows);
     }
 
-    /** Of shared rows that have the filter's key, those that pass. */
+    /** Of shared rows, those that pass. */
     public static LazyRows filtered(List<RowBatch> rows, Filter filter) {
         return new LazyRows() {
             @Override
             public RowBatch get(int index) {
-                return filter.applyResidual(rows.get(index));
+                return filter.apply(rows.get(index));
             }
 
             @Override

@@ -95,13 +95,9 @@ final class Audience implements Watcher {
         if (changed.isEmpty()) {
             budget.nextStep();
         }
-        budget.nextPiece();
+        budget.nextPiece(changes.byteSize());
         for (Router router : routers.values()) {
-            router.route(changes, (topic, rows) -> {
-                if (topic.add(rows, budget)) {
-                    changed.add(topic);
-                }
-            });
+            router.route(changes, budget, changed::add);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the topics of a changed row by one lookup, among those whose filters fix the same columns. */
@@ -48,8 +48,14 @@ final class Router {
         });
     }
 
-    /** Gives each topic the rows that have its key, if there are any. */
-    void route(RowBatch changes, BiConsumer<Topic, List<RowBatch>> receiver) {
+    /**
+     * Gives each topic the rows that have its key, if there are any. Once the step has been copied often enough for other
+     * columns' topics, it gives them all the rows instead.
+     *
+     * @param onFirst hears of each topic that had no rows of the step before
+     */
+    void route(RowBatch changes, StepBudget budget, Consumer<Topic> onFirst) {
+        boolean copies = budget.mayRoute();
         for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
             Route route = ErrorRows.isError(row) ? null : byKey.get(columns.keyOf(row, scratch));
             if (route != null) {
@@ -57,14 +63,21 @@ final class Router {
                     route.rows = new Batches();
                     touched.add(route);
                 }
-                route.rows.add(row);
+                if (copies) {
+                    route.rows.add(row);
+                }
             }
         }
         for (Route route : touched) {
             List<RowBatch> rows =
                     Check.notNull(route.rows, "a touched route's rows").take();
             route.rows = null;
-            route.topics.forEach(topic -> receiver.accept(topic, rows));
+            budget.spendOnRouting(Batches.byteSize(rows));
+            for (Topic topic : route.topics) {
+                if (copies ? topic.add(rows, budget) : topic.addUnsorted(changes)) {
+                    onFirst.accept(topic);
+                }
+            }
         }
         touched.clear();
     }

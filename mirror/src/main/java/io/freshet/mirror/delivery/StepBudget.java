@@ -7,16 +7,30 @@ import io.freshet.core.row.Effort;
 final class StepBudget {
     private static final long COPIED_BYTES = Heap.BYTES / 64;
 
+    /** However big a step is, it may be sorted by this many sets of columns. Thousands of topics may depend on each. */
+    private static final int FREE_COPIES = 2;
+
     private Effort effort = new Effort();
+    private long routingBytesLeft;
     private long bytesLeft = COPIED_BYTES;
 
     /** The loop's other work has had a turn since the last piece. */
-    void nextPiece() {
+    void nextPiece(long bytes) {
+        routingBytesLeft += FREE_COPIES * bytes;
         effort = new Effort();
     }
 
     void nextStep() {
         bytesLeft = COPIED_BYTES;
+        routingBytesLeft = COPIED_BYTES;
+    }
+
+    boolean mayRoute() {
+        return routingBytesLeft > 0;
+    }
+
+    void spendOnRouting(long bytes) {
+        routingBytesLeft -= bytes;
     }
 
     Effort effort() {

@@ -61,6 +61,17 @@ final class Topic {
         return first;
     }
 
+    /** Like {@link #add}, for rows of which only some have the key. */
+    boolean addUnsorted(RowBatch rows) {
+        boolean first = changes == null;
+        if (changes == null) {
+            changes = new ArrayList<>(1);
+        }
+        changes.add(rows);
+        unfiltered = true;
+        return first;
+    }
+
     private RowBatch filterIfCheap(RowBatch rows, StepBudget budget) {
         RowBatch passed = unfiltered || !budget.hasRoom()
                 ? null
