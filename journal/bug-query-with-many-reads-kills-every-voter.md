@@ -9,4 +9,8 @@ was refused as soon as others held the room, and `LimitsTest` once got `53200` f
 
 **Test.** `BigStatementsTest.theReadsOfOneRequestShareItsLimit`. `RoomForRowsTest` has the waiting. The refusal after it has no test.
 
-**Cost.** A query whose scans together pass a fifth of the heap gets `54000`.
+**A regression, and its fix.** That refused a query whose scans together passed a fifth of the heap, where the release gave as much to each. The developer found it by reading. The gateway now sends
+such scans again one at a time, and claims each one's rows before the next. A lone query insists meanwhile, so that it sees one state and can't conflict. `TransactionsSimulationTest` has both forms. Sending rows on from
+the source as each scan ends was rejected: nothing would have bounded what the gateway gathers.
+
+**Cost.** Such a query reads up to a fifth of the heap twice, and commits that would change what a lone one has read wait for its last scan.

@@ -60,4 +60,7 @@ public interface Transaction {
      * @return true if nothing was or will be committed, and false if the commit may have reached the primary
      */
     boolean abandon();
+
+    /** False once it has forgotten its history, which a rollback needs. */
+    boolean canRollBack();
 }

@@ -63,7 +63,7 @@ class FencesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1, x, false, 40001", "20, x, false, 40001",
+        "1, x, false, 40001", "20, x, false, 42703",
         "1, y, false, ok", "20, y, false, ok",
         "1, y, true, 42P01", "20, y, true, 42P01"
     })

@@ -1,5 +1,6 @@
 package io.freshet.e2e.client;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -67,6 +68,44 @@ class RerunsTest {
                         .await("Z");
                 assertThat(wire.transcript().stream().map(line -> line.substring(0, 1)))
                         .containsExactly("1", "2", "D", "C", "1", "2", "T", "D", "C", "Z");
+            }
+            others = rivals.stop();
+        }
+        assertThat(client.value("SELECT n FROM orders.contested WHERE id = 1")).isEqualTo("" + (others + ROUNDS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT n FROM orders.contested WHERE id = 1", BUMP + " RETURNING n"})
+    void aPipelineWithAFlush(String first) throws Exception {
+        try (Wire wire = WireScripts.toGateway();
+                Rivals _ = new Rivals(BUMP, Integer.MAX_VALUE)) {
+            for (int round = 0; round < ROUNDS; round++) {
+                wire.transcript().clear();
+                wire.run(first).add('H').run("SELECT pg_sleep(0.02)").run(BUMP).sync().await("Z");
+                assertThat(wire.transcript()).endsWith("C UPDATE 1 ", "Z I");
+            }
+        }
+    }
+
+    @Test
+    void aFlushAmongQueriesIsNotPutOff() throws Exception {
+        try (Wire wire = WireScripts.toGateway()) {
+            long start = System.nanoTime();
+            wire.run("SELECT 1").add('H').run("SELECT pg_sleep(20)").sync().await("C");
+            assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(10));
+        }
+    }
+
+    @Test
+    void aBlockWhoseBeginCameOnItsOwn() throws Exception {
+        int others;
+        try (Rivals rivals = new Rivals(BUMP, Integer.MAX_VALUE)) {
+            for (int round = 0; round < ROUNDS; round++) {
+                client.run("BEGIN ISOLATION LEVEL SERIALIZABLE", "SET application_name = 'round" + round + "'");
+                client.run(BUMP + " RETURNING n; SELECT pg_sleep(0.02); COMMIT AND CHAIN");
+                assertThat(client.value("SHOW transaction_isolation")).isEqualTo("serializable");
+                client.run("ROLLBACK");
+                assertThat(client.value("SHOW application_name")).isEqualTo("round" + round);
             }
             others = rivals.stop();
         }

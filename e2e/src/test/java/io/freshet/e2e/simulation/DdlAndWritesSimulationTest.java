@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.jspecify.annotations.Nullable;
 import java.util.Optional;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DdlAndWritesSimulationTest {
     private static final String NEW_CHANGES =
             "SELECT string_agg(new_row ->> 'id', ',') FROM freshet.changes('a', 0, 1000000) WHERE table_name = 'new'";
+
+    private static final String REMAKE = "DROP TABLE a.old; CREATE TABLE a.old (id int PRIMARY KEY, x int)";
 
     private Simulation sim;
     private SqlGateways gateways;
@@ -95,6 +98,43 @@ class DdlAndWritesSimulationTest {
         assertThat(await(insert).state()).isEqualTo("42P01");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {REMAKE, "ALTER TABLE a.old DROP x, ADD x int"})
+    void aBlockThatDdlOvertakesIsAConflict(String ddl) {
+        start(1);
+        for (int rows : List.of(1, 20)) {
+            succeed(two, "BEGIN");
+            IntStream.rangeClosed(1, rows).forEach(id -> succeed(two, "INSERT INTO a.old (id, x) VALUES (" + id + ", 1)"));
+            succeed(one, ddl);
+            assertThat(two.run("COMMIT").state()).isEqualTo("40001");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        SELECT 1        | INSERT INTO a.old (id, x) VALUES (1, 1)         |
+        SELECT 1        | INSERT INTO a.old (id, x) SELECT 1, count(*) FROM a.t |
+        BEGIN           | INSERT INTO a.old (id, x) VALUES (1, 1)         |
+        BEGIN; SELECT 1 | INSERT INTO a.old (id, x) VALUES (1, 1); COMMIT | 40001
+        BEGIN; SELECT 1 | SELECT x FROM a.old                             | 40001
+        """)
+    void aStatementThatWaitsForDdlIsNotToldThatItsNamesAreMissing(String before, String statement, @Nullable String state) {
+        start(1);
+        for (String ddl : List.of(REMAKE, "ALTER TABLE a.old DROP x, ADD x int")) {
+            succeed(two, before);
+            succeed(one, "BEGIN; " + ddl);
+            sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
+            List<SqlClient.Answer> commit = send(one, "COMMIT");
+            sim.runFor(ofMillis(200));
+            List<SqlClient.Answer> answer = send(two, statement);
+            sim.runFor(ofMillis(200));
+            sim.network().heal();
+            assertThat(await(commit).state()).isNull();
+            assertThat(await(answer).state()).isEqualTo(state);
+            succeed(two, "ROLLBACK; DELETE FROM a.old");
+        }
+    }
+
     @Test
     void ddlWhoseGatewayIsHeldUpBehindItsFenceIsAborted() {
         start(1);
@@ -137,6 +177,7 @@ class DdlAndWritesSimulationTest {
         sim.after(ofMillis(200), sim.network()::heal);
 
         assertThat(one.run("COMMIT").state()).isEqualTo("42P07");
+        assertThat(succeed(one, "SHOW freshet.last_commit")).isEmpty();
         succeed(two, "INSERT INTO a.new VALUES (2)");
         assertThat(succeed(two, NEW_CHANGES)).isEqualTo("2");
     }

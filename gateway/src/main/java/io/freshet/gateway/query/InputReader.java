@@ -142,7 +142,6 @@ final class InputReader {
         return scope.read(job, primary, reads).thenApply(results -> {
             Map<Input, List<RowBatch>> rows = new HashMap<>();
             for (int i = 0; i < own.size(); i++) {
-                job.memory().add(Rows.byteSize(results.get(i)));
                 rows.put(own.get(i), results.get(i));
             }
             return rows;

@@ -27,6 +27,6 @@ public interface ReadScope {
     /** Whether it is writing to this source, whose tables must then show its changes. */
     boolean writesTo(String source);
 
-    /** Reads at the source's primary, as part of the transaction, and gives the rows of each read. */
+    /** Reads at the source's primary, as part of the transaction, and gives the rows of each read, which the job holds. */
     CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads);
 }

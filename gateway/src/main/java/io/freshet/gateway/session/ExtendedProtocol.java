@@ -60,7 +60,7 @@ final class ExtendedProtocol {
     }
 
     private CompletableFuture<Done> flush() {
-        if (!session.transactions.hasQueuedWrites()) {
+        if (!session.transactions.hasQueuedWrites() && !session.rerun.defersFlush()) {
             session.output.flush();
         }
         return Futures.done();

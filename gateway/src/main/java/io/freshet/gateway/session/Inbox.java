@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import java.util.stream.Stream;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
@@ -27,6 +28,7 @@ final class Inbox {
     private final Signal arrived = new Signal();
     private final Claim memory = new Claim();
     private long bytes;
+    private int syncs;
 
     Inbox(Channel channel) {
         this.channel = channel;
@@ -35,7 +37,7 @@ final class Inbox {
 
     void add(Frontend.Request request) {
         waiting.add(request);
-        bytes += weight(request);
+        count(request, 1);
         if (!memory.tryResize(bytes) || bytes > CAPACITY_BYTES) {
             channel.config().setAutoRead(false);
         }
@@ -45,7 +47,7 @@ final class Inbox {
     void putBack(List<Frontend.Request> requests) {
         for (Frontend.Request request : requests.reversed()) {
             waiting.addFirst(request);
-            bytes += weight(request);
+            count(request, 1);
         }
     }
 
@@ -59,7 +61,7 @@ final class Inbox {
     Frontend.@Nullable Request poll() {
         Frontend.Request request = waiting.poll();
         if (request != null) {
-            bytes -= weight(request);
+            count(request, -1);
             if (memory.tryResize(bytes)
                     && bytes <= CAPACITY_BYTES / 2
                     && !channel.config().isAutoRead()) {
@@ -76,6 +78,19 @@ final class Inbox {
     /** Whether the client may have sent more than has arrived, so that its close could be waiting behind that. */
     boolean mayHideAClose() {
         return bytes >= BACKLOG_BYTES || decoder.hasBufferedInput();
+    }
+
+    private void count(Frontend.Request request, int copies) {
+        bytes += copies * weight(request);
+        syncs += request instanceof Frontend.Sync ? copies : 0;
+    }
+
+    boolean hasSync() {
+        return syncs > 0;
+    }
+
+    Stream<Frontend.Request> upToSync() {
+        return waiting.stream().takeWhile(request -> !(request instanceof Frontend.Sync));
     }
 
     boolean nextIsSync() {

@@ -56,6 +56,11 @@ final class Portals {
         return byName.isEmpty();
     }
 
+    /** Whether the end of a transaction would close none. */
+    boolean areAllHeld() {
+        return byName.values().stream().allMatch(portal -> portal.life == Portal.Life.SESSION);
+    }
+
     @Nullable
     Portal find(String name) {
         return byName.get(name);

@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Statement;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
 import org.jspecify.annotations.Nullable;
@@ -10,4 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param statement null for an empty query
  * @param bytes about the memory that it takes
  */
-record PreparedStatement(@Nullable CachedStatement statement, Shape shape, long bytes) {}
+record PreparedStatement(@Nullable CachedStatement statement, Shape shape, long bytes) {
+    boolean mayWrite() {
+        return statement != null && switch (statement.syntax()) {
+            case Statement.Insert _, Statement.Update _, Statement.Delete _, Statement.Truncate _, Command.Execute _ -> true;
+            default -> false;
+        };
+    }
+}

@@ -63,6 +63,11 @@ final class PreparedStatements {
         return statement;
     }
 
+    boolean mayWrite(String name) {
+        PreparedStatement statement = byName.get(name);
+        return statement != null && statement.mayWrite();
+    }
+
     /** Drops the unnamed statement, and gives what brings it back in place of any later one. */
     Runnable dropUnnamed() {
         PreparedStatement dropped = byName.get("");

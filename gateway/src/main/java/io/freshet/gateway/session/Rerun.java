@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.limit.Claim;
@@ -15,9 +17,14 @@ final class Rerun {
     private static final int MAX_RERUNS = 20;
     private static final long MAX_REQUEST_BYTES = Math.min(32 << 20, Claim.SHARED_BYTES / 16);
 
+    private static final Pattern NO_WRITE = Pattern.compile(
+            "\\s*(select|values|table|show|set|begin|commit|declare|fetch|close)\\b", Pattern.CASE_INSENSITIVE);
+
     private final Session session;
     private final List<Frontend.Request> requests = new ArrayList<>();
     private final Claim memory = new Claim();
+    private @Nullable Runnable restart;
+    private @Nullable Boolean writeFollows;
     private long requestBytes;
     private boolean possible;
     private boolean writes;
@@ -32,12 +39,17 @@ final class Rerun {
         this.session = session;
     }
 
-    /** Call it before each request or statement. If no transaction is open, this is where the next would start again. */
+    /**
+     * Call it before each request or statement. If no transaction is open, this is where the next would start again. So it is
+     * for a block whose BEGIN has been answered, and nothing else.
+     */
     boolean markIfIdle() {
-        if (!session.transactions.isIdle()) {
+        boolean idle = session.transactions.isIdle();
+        if (!idle && (isPossible() || !session.transactions.isInFreshBlock() || !session.portals.areAllHeld())) {
             return false;
         }
         forget();
+        restart = idle ? null : session.transactions.restart();
         possible = true;
         flushes = session.output.flushes();
         outputSize = session.output.size();
@@ -67,10 +79,35 @@ final class Rerun {
         }
     }
 
+    /** Whether a Flush should be left to the Sync, which has arrived. Nothing could be taken back after it. */
+    boolean defersFlush() {
+        if (!isPossible() || !session.inbox.hasSync()) {
+            return false;
+        }
+        if (!writes && writeFollows == null) {
+            writeFollows = session.inbox.upToSync().anyMatch(this::mayWrite);
+        }
+        return writes || Boolean.TRUE.equals(writeFollows);
+    }
+
+    /** This goes by a text's first word, since a wrong guess only delays an answer. */
+    private boolean mayWrite(Frontend.Request request) {
+        return switch (request) {
+            case Frontend.Parse parse -> !NO_WRITE.matcher(parse.sql()).lookingAt();
+            case Frontend.Bind bind -> session.prepared.mayWrite(bind.statement());
+            case Frontend.Execute execute -> {
+                Portal portal = session.portals.find(execute.portal());
+                yield portal != null && !portal.started && portal.statement.mayWrite();
+            }
+            default -> false;
+        };
+    }
+
     /** There is no way back from here. */
     void forget() {
         possible = false;
         writes = false;
+        writeFollows = null;
         requests.clear();
         session.prepared.forgetMark();
         if (requestBytes > 0) {
@@ -84,7 +121,11 @@ final class Rerun {
         if (!mayPass(failure) || !writes || !isPossible() || reruns == MAX_RERUNS) {
             return false;
         }
-        session.transactions.rollback();
+        if (restart == null) {
+            session.transactions.rollback();
+        } else {
+            restart.run();
+        }
         session.output.cut(outputSize);
         session.prepared.restore();
         session.inbox.putBack(requests);

@@ -33,12 +33,14 @@ import org.jspecify.annotations.Nullable;
 public final class SourceWork {
     private static final int MAX_QUEUED_OPERATIONS = 1024;
     private static final int MAX_QUEUED_BYTES = 1 << 20;
-    private static final String CONSTRAINT_CLASS = "23";
 
     private final Cluster cluster;
     private final Output output;
     private final Map<String, io.freshet.source.Transaction> open = new TreeMap<>();
     private @Nullable String target;
+
+    /** Whether a write stands. If all have been rolled back, the target checks them at the commit, unless another takes its place. */
+    private boolean tied;
 
     /** The sources that the transaction's DDL has been prepared at. */
     private final Set<String> prepared = new TreeSet<>();
@@ -54,7 +56,7 @@ public final class SourceWork {
     private long changedRows;
 
     private @Nullable SqlError statementFailure;
-    private boolean hidesRows;
+    private final Refusals refusals;
     private Duration patience = Duration.ZERO;
 
     /**
@@ -67,6 +69,12 @@ public final class SourceWork {
     SourceWork(Cluster cluster, Output output) {
         this.cluster = cluster;
         this.output = output;
+        this.refusals = new Refusals(cluster);
+    }
+
+    /** The work of a separate transaction of the same session. */
+    SourceWork another() {
+        return new SourceWork(cluster, output);
     }
 
     /** The source that the transaction writes to, if it has named one. */
@@ -76,18 +84,23 @@ public final class SourceWork {
     }
 
     void claim(String source) {
-        if (target != null && !target.equals(source)) {
+        if (tied && !source.equals(target)) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "a transaction writes to one source: this one has written to \"" + target
                             + "\", and can't write to \"" + source + "\"");
         }
         target = source;
+        tied = true;
     }
 
-    /** A broken constraint's detail shows the row, which would let a user read a table by updating it. */
+    /** Whether a write to this source would make it the target. */
+    boolean wouldTurnTo(String source) {
+        return !tied && !source.equals(target);
+    }
+
     void hideRowsInErrors() {
-        hidesRows = true;
+        refusals.hideRows();
     }
 
     /** Has others' commits wait rather than conflict with this transaction, while it is silent for less than this. Zero ends it. */
@@ -185,8 +198,7 @@ public final class SourceWork {
     }
 
     /** Runs operations as a transaction of their own. */
-    static CompletableFuture<List<Effect>> executeAlone(
-            Cluster cluster, Job job, String source, List<Operation> operations) {
+    CompletableFuture<List<Effect>> executeAlone(Job job, String source, List<Operation> operations) {
         return call(job, cluster.writer(source).begin(), operations, true).thenApply(SourceWork::effects);
     }
 
@@ -256,6 +268,20 @@ public final class SourceWork {
         return marks;
     }
 
+    /** What takes it back to where it stands now. */
+    Runnable undo() {
+        Map<String, Long> marks = mark();
+        boolean wasTied = tied;
+        return () -> {
+            rollBackTo(marks);
+            tied = wasTied;
+        };
+    }
+
+    boolean canRollBack() {
+        return open.values().stream().allMatch(io.freshet.source.Transaction::canRollBack);
+    }
+
     void rollBackTo(Map<String, Long> marks) {
         statementFailure = null;
         open.forEach((source, transaction) -> {
@@ -309,10 +335,13 @@ public final class SourceWork {
     private CompletableFuture<TransactionResult> call(
             Job job, String source, List<Operation> operations, boolean commit) {
         return call(job, transaction(source), operations, commit)
-                .thenApply(result -> account(operations, result, commit));
+                .thenCompose(result -> {
+                    account(operations, result, commit);
+                    return refusals.explain(job, result);
+                });
     }
 
-    private TransactionResult account(List<Operation> operations, TransactionResult result, boolean ended) {
+    private void account(List<Operation> operations, TransactionResult result, boolean ended) {
         if (result instanceof TransactionResult.Done done) {
             for (int i = 0; i < operations.size(); i++) {
                 changedRows += operations.get(i) instanceof Operation.Read
@@ -326,12 +355,6 @@ public final class SourceWork {
                         .sum())) {
             open.values().forEach(io.freshet.source.Transaction::forgetHistory);
         }
-        if (hidesRows
-                && result instanceof TransactionResult.Failed(List<Effect> effects, SqlError error)
-                && error.state().code().startsWith(CONSTRAINT_CLASS)) {
-            return new TransactionResult.Failed(effects, new SqlError(error.state(), error.message()));
-        }
-        return result;
     }
 
     private static List<Effect> effects(TransactionResult result) {

@@ -28,7 +28,6 @@ import io.freshet.source.TransactionResult;
 import io.freshet.sql.ast.Command.TransactionModes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +125,11 @@ public final class Transaction implements ReadScope {
         endsAfterStatement = last && !explicit;
     }
 
+    /** Whether nothing has happened in it but for settings, so that another could take its place unnoticed. */
+    boolean isFresh() {
+        return statements == 0 && savepoints.isEmpty();
+    }
+
     /** Whether the running statement is the whole transaction. */
     public boolean isSingleStatement() {
         return statements == 1 && endsAfterStatement;
@@ -152,7 +156,7 @@ public final class Transaction implements ReadScope {
 
     /** Has the primary vouch for what was read of a source at its replicas. Call it before writing to that source. */
     public CompletableFuture<Done> checkEarlierReads(Job job, String source) {
-        return readOnly || sources.target() != null ? Futures.done() : sources.checkReplicaReads(job, source);
+        return readOnly || !sources.wouldTurnTo(source) ? Futures.done() : sources.checkReplicaReads(job, source);
     }
 
     /** Gets ready to write to a table, if this transaction may. */
@@ -228,11 +232,8 @@ public final class Transaction implements ReadScope {
 
     @Override
     public CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads) {
-        return (isSingleStatement() && sources.isUntouched()
-                        ? SourceWork.executeAlone(cluster, job, source, reads)
-                        : sources.execute(job, source, reads))
-                .thenApply(effects ->
-                        effects.stream().map(TransactionResult.Effect::rows).toList());
+        Scans scans = new Scans(job, source, reads);
+        return isSingleStatement() && sources.isUntouched() ? scans.alone(sources) : scans.within(sources);
     }
 
     /** What brings back the modes that it has now. */
@@ -243,11 +244,11 @@ public final class Transaction implements ReadScope {
 
     /** What takes the transaction's work back to where it stands now. It may be run more than once. */
     Runnable undo() {
-        Map<String, Long> marks = sources.mark();
+        Runnable undoSources = sources.undo();
         int statementsDefined = defined.size();
         boolean hadWritten = wroteExistingTable;
         return () -> {
-            sources.rollBackTo(marks);
+            undoSources.run();
             wroteExistingTable = false;
             if (defined.size() > statementsDefined) {
                 List<List<CatalogChange>> kept = List.copyOf(defined.subList(0, statementsDefined));
@@ -272,13 +273,13 @@ public final class Transaction implements ReadScope {
         String source = definitions == null ? sources.target() : null;
         return (definitions == null ? Futures.done() : definitions.prepare(job, sources))
                 .thenCompose(_ -> sources.commit(job, !explicit, source == null ? null : id))
-                .thenCompose(position -> {
+                .thenCompose(position -> (source == null ? commitAtController(job) : Futures.done()).thenApply(done -> {
                     if (position != TransactionResult.NO_POSITION) {
                         settings.record(
                                 Setting.LAST_COMMIT, Check.notNull(sources.target(), "the source") + ":" + position);
                     }
-                    return source == null ? commitAtController(job) : Futures.done();
-                })
+                    return done;
+                }))
                 .whenComplete((_, failure) -> {
                     if (failure == null && (source != null || definitions != null)) {
                         job.markCommitted();

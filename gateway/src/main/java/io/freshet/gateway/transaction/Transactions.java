@@ -76,6 +76,23 @@ public final class Transactions {
         return current == null && !failed;
     }
 
+    /** Whether a block has begun and has done nothing but for settings. */
+    public boolean isInFreshBlock() {
+        return status() == TransactionStatus.IN_BLOCK && current().isFresh();
+    }
+
+    /** What ends whatever is open later, and puts a new transaction in the place of this one, which has done nothing yet. */
+    public Runnable restart() {
+        boolean explicit = inBlock();
+        TransactionModes modes = current().modes();
+        Runnable restoreSettings = settings.undo();
+        return () -> {
+            rollback();
+            (explicit ? begin() : current()).setModes(modes);
+            restoreSettings.run();
+        };
+    }
+
     public boolean inBlock() {
         return status() != TransactionStatus.IDLE;
     }
@@ -153,8 +170,7 @@ public final class Transactions {
             return statement.get();
         }
         // The commands before it, such as SET, are not run again.
-        TransactionModes modes = current().modes();
-        Runnable restoreSettings = settings.undo();
+        Runnable restart = restart();
         CompletableFuture<T> outcome = new CompletableFuture<>();
         return Futures.repeat(() -> Futures.attempt(statement)
                         .thenCompose(result -> commit(job).thenApply(_ -> !outcome.complete(result)))
@@ -162,11 +178,9 @@ public final class Transactions {
                             if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
                                 return CompletableFuture.failedFuture(failure);
                             }
-                            rollback();
+                            restart.run();
                             expectRerun(reruns + 1);
-                            current().setModes(modes);
                             current().startStatement(true);
-                            restoreSettings.run();
                             return Futures.againAfter(job.sleep(
                                     Duration.ofMillis(cluster.env().random().nextInt(5))));
                         }))

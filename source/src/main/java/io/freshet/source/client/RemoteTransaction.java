@@ -143,6 +143,11 @@ final class RemoteTransaction implements Transaction {
     }
 
     @Override
+    public boolean canRollBack() {
+        return forgottenSteps == 0;
+    }
+
+    @Override
     public boolean rollBackTo(long mark) {
         if (abandoned || committed) {
             return false;
@@ -150,7 +155,7 @@ final class RemoteTransaction implements Transaction {
         if (mark == mark() && failure == null && calls.isEmpty()) {
             return true;
         }
-        if (forgottenSteps > 0) {
+        if (!canRollBack()) {
             return false;
         }
         dropWork();

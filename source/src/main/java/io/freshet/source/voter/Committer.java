@@ -2,7 +2,6 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
@@ -167,12 +166,7 @@ final class Committer {
 
     private @Nullable SqlError refusalOf(Submission submission, Job job) {
         SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
-        SqlError refusal = error == null ? job.workspace().refusalAfterDdl(submission.commitsWrites()) : error;
-        // Planned again, the transaction may well succeed, and clients run it again for this error.
-        return refusal != null && refusal.state() == SqlState.UNDEFINED_COLUMN && !submission.standsAlone()
-                ? new SqlError(
-                        SqlState.SERIALIZATION_FAILURE, "could not serialize access because " + refusal.message())
-                : refusal;
+        return error == null ? job.workspace().refusalAfterDdl(submission.commitsWrites()) : error;
     }
 
     private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {

@@ -43,10 +43,6 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return run.patienceNanos() > 0;
     }
 
-    /** Whether it is a whole transaction, of which the client has been told nothing yet. */
-    boolean standsAlone() {
-        return commits() && run.firstStep() == 0 && run.steps().stream().allMatch(step -> step.expected() == null);
-    }
 
     boolean uses(long table) {
         return calls.stream().anyMatch(call -> call.statement().tableId() == table);

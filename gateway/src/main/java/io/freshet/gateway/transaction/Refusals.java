@@ -1,0 +1,62 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.gateway.async.Futures;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.TransactionResult.Effect;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns the errors that sources give one transaction into those that its client should get. */
+final class Refusals {
+    private static final String CONSTRAINT_CLASS = "23";
+
+    private final Cluster cluster;
+    private final long firstVersion;
+    private boolean hidesRows;
+
+    Refusals(Cluster cluster) {
+        this.cluster = cluster;
+        this.firstVersion = cluster.catalog().version();
+    }
+
+    /** A broken constraint's detail shows the row, which would let a user read a table by updating it. */
+    void hideRows() {
+        hidesRows = true;
+    }
+
+    CompletableFuture<TransactionResult> explain(Job job, TransactionResult result) {
+        if (result instanceof TransactionResult.Failed(List<Effect> effects, SqlError error)) {
+            if (error.state() == SqlState.UNDEFINED_TABLE || error.state() == SqlState.UNDEFINED_COLUMN) {
+                return afterDdl(job, error).thenApply(explained -> new TransactionResult.Failed(effects, explained));
+            }
+            if (hidesRows && error.state().code().startsWith(CONSTRAINT_CLASS)) {
+                return CompletableFuture.completedFuture(
+                        new TransactionResult.Failed(effects, new SqlError(error.state(), error.message())));
+            }
+        }
+        return CompletableFuture.completedFuture(result);
+    }
+
+    /**
+     * DDL has overtaken a plan. The names may well stand for something else by now, so that is a conflict, unless this gateway
+     * can't get a newer catalog and would only make the same plan again.
+     */
+    private CompletableFuture<SqlError> afterDdl(Job job, SqlError error) {
+        CompletableFuture<?> current =
+                hasNewerCatalog() ? Futures.done() : Futures.attempt(() -> job.await(cluster.controller().refreshCatalog()));
+        return current.handle((_, _) -> hasNewerCatalog()
+                ? new SqlError(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to concurrent DDL",
+                        "The source said: " + error.message() + ". The transaction might succeed if retried.")
+                : error);
+    }
+
+    private boolean hasNewerCatalog() {
+        return cluster.catalog().version() != firstVersion;
+    }
+}

@@ -1,0 +1,67 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.Rows;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult.Effect;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One statement's reads at a source's primary, whose rows its job then holds. They go in one request, or one at a time if
+ * together they return more than a request may.
+ */
+record Scans(Job job, String source, List<Operation> reads) {
+    /** How long commits wait for a lone statement between two of its reads. Sending a read's rows takes part of that. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Reads as a transaction of its own, which must not conflict. {@code work} has done nothing yet. */
+    CompletableFuture<List<List<RowBatch>>> alone(SourceWork work) {
+        return work.executeAlone(job, source, reads).thenApply(this::held).exceptionallyCompose(failure -> {
+            if (!maySplitHelp(failure)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            SourceWork own = work.another();
+            own.insist(PATIENCE);
+            return Futures.andFinally(singly(own), own::abandon);
+        });
+    }
+
+    /** Reads as part of an open transaction. */
+    CompletableFuture<List<List<RowBatch>>> within(SourceWork work) {
+        if (reads.size() == 1 || !work.canRollBack()) {
+            return singly(work);
+        }
+        Map<String, Long> before = work.mark();
+        return work.execute(job, source, reads).thenApply(this::held).exceptionallyCompose(failure -> {
+            if (!maySplitHelp(failure)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            work.rollBackTo(before);
+            return singly(work);
+        });
+    }
+
+    private boolean maySplitHelp(Throwable failure) {
+        return reads.size() > 1 && Futures.hasState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED);
+    }
+
+    private CompletableFuture<List<List<RowBatch>>> singly(SourceWork work) {
+        List<List<RowBatch>> rows = new ArrayList<>();
+        return Futures.repeat(() -> work.execute(job, source, List.of(reads.get(rows.size())))
+                        .thenApply(effects -> rows.addAll(held(effects)) && rows.size() < reads.size()))
+                .thenApply(_ -> rows);
+    }
+
+    private List<List<RowBatch>> held(List<Effect> effects) {
+        List<List<RowBatch>> rows = effects.stream().map(Effect::rows).toList();
+        job.memory().add(rows.stream().mapToLong(Rows::byteSize).sum());
+        return rows;
+    }
+}
