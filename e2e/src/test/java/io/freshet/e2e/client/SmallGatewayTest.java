@@ -241,18 +241,8 @@ class SmallGatewayTest {
             bystander.run(
                     "CREATE TABLE a.amounts (n numeric PRIMARY KEY)",
                     "CREATE MATERIALIZED VIEW amounts AS TABLE a.amounts");
-            List<Stream<String>> streams = new ArrayList<>();
-            try {
-                while (streams.size() < 12) {
-                    String values = IntStream.range(0, 1000)
-                            .mapToObj(n -> "n=" + (n + 1000 * streams.size()) + "e130000")
-                            .collect(Collectors.joining("&"));
-                    streams.add(Site.of(cluster.gateway(1)).lines("/views/amounts/changes?" + values));
-                }
-                assertThat(bystander.value("SELECT 1")).isEqualTo("1");
-            } finally {
-                streams.forEach(Stream::close);
-            }
+            String values = IntStream.rangeClosed(1, 1100).mapToObj(n -> "n=" + n + "e130000").collect(Collectors.joining("&"));
+            assertThat(Site.of(cluster.gateway(1)).get("/views/amounts?" + values)).contains("\"code\":\"54000\"");
         }
     }
 
