@@ -21,6 +21,9 @@ public final class IndexAdvisor {
     /** With fewer values than this, a lookup would read a good part of the table anyway. */
     private static final int MIN_SAMPLED_VALUES = 32;
 
+    /** Those of dropped tables would otherwise stay for good. */
+    private static final int MAX_DEMANDS = 10_000;
+
     private record Demand(long tableId, List<LogEntry.IndexedColumn> columns) {}
 
     private final Map<Demand, Integer> scans = new HashMap<>();
@@ -35,6 +38,9 @@ public final class IndexAdvisor {
     void noteScan(Table table, List<LogEntry.IndexedColumn> columns) {
         if (columns.isEmpty() || table.rowCount() < MIN_ROWS || table.indexes().size() >= MAX_INDEXES) {
             return;
+        }
+        if (scans.size() == MAX_DEMANDS) {
+            scans.clear();
         }
         Demand demand = new Demand(table.id(), columns);
         if (scans.merge(demand, 1, Integer::sum) < SCANS_BEFORE_INDEX) {

@@ -92,6 +92,10 @@ public sealed interface LogEntry {
     @Tag(16)
     record Doubting(Doubt doubt) implements LogEntry {}
 
+    /** A retired table has no rows, and no change to it is on its way. It leaves the heap. */
+    @Tag(17)
+    record Archive(long tableId) implements LogEntry {}
+
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
 
@@ -112,7 +116,7 @@ public sealed interface LogEntry {
                     SparseSeal _,
                     EmptyCommit _,
                     Bar _,
-                    Answered _, Doubting _ -> this;
+                    Answered _, Doubting _, Archive _ -> this;
         };
     }
 
@@ -133,7 +137,7 @@ public sealed interface LogEntry {
                     Index _,
                     EmptyCommit _,
                     Bar _,
-                    Answered _, Doubting _ -> before;
+                    Answered _, Doubting _, Archive _ -> before;
         };
     }
 }

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ final class LogRead implements ActiveRead {
     private final Database database;
     private @Nullable Held held;
 
-    /** A step of the walk, and the tentative tables that it changes. */
+    /** A step of the walk, and the ids of the tables that it changes. */
     private record Held(List<LogWalk.Span> spans, LongSet tables) {}
 
     LogRead(LogWalk walk, Database database) {
@@ -32,36 +31,27 @@ final class LogRead implements ActiveRead {
 
     @Override
     public Step nextStep() {
-        return held != null ? plan(held) : ActiveRead.walk(walk, spans -> plan(new Held(spans, undecidedIn(spans))));
+        return held != null ? plan(held) : ActiveRead.walk(walk, spans -> plan(new Held(spans, changedBy(spans))));
     }
 
     private Step plan(Held step) {
-        if (step.tables.longStream().anyMatch(id -> isUndecided(database.table(id)))) {
-            held = step;
-            return new AwaitLog();
+        List<TableDef> shown = new ArrayList<>();
+        for (long id : step.tables) {
+            Table table = database.find(id);
+            TableDef definition = table == null ? null : table.definition();
+            if (table == null || definition == null) {
+                continue;
+            }
+            if (!definition.isTentative()) {
+                shown.add(definition);
+            } else if (!table.isRetired()) {
+                held = step;
+                return new AwaitLog();
+            }
         }
         held = null;
         ReadProtocol.Read rest = walk.isFinished() ? null : new ReadProtocol.ReadLog(walk.rest());
-        List<TableDef> tables = database.tables().stream()
-                .map(Table::definition)
-                .filter(Objects::nonNull)
-                .filter(table -> !table.isTentative())
-                .toList();
-        return Work.over(step.spans, () -> Optional.of(chunk(step.spans, tables, rest)));
-    }
-
-    private LongSet undecidedIn(List<LogWalk.Span> spans) {
-        LongSet undecided = new LongOpenHashSet();
-        database.tables().stream().filter(LogRead::isUndecided).forEach(table -> undecided.add(table.id()));
-        if (!undecided.isEmpty()) {
-            undecided.retainAll(changedBy(spans));
-        }
-        return undecided;
-    }
-
-    private static boolean isUndecided(Table table) {
-        TableDef definition = table.definition();
-        return definition != null && definition.isTentative() && !table.isRetired();
+        return Work.over(step.spans, () -> Optional.of(chunk(step.spans, shown, rest)));
     }
 
     private static LongSet changedBy(List<LogWalk.Span> spans) {
@@ -73,7 +63,6 @@ final class LogRead implements ActiveRead {
     private static ReadProtocol.Chunk chunk(
             List<LogWalk.Span> spans, List<TableDef> tables, ReadProtocol.@Nullable Read rest) {
         List<ReadProtocol.Logged> transactions = new ArrayList<>();
-        LongSet changed = changedBy(spans);
         for (LogWalk.Span span : spans) {
             for (int i = span.from(); i < span.to(); i++) {
                 byte[] changes = Arrays.copyOfRange(span.data(), span.start(i), span.start(i + 1));
@@ -81,6 +70,6 @@ final class LogRead implements ActiveRead {
             }
         }
         return new ReadProtocol.LogChunk(
-                tables.stream().filter(table -> changed.contains(table.id())).toList(), transactions, rest);
+                tables, transactions, rest);
     }
 }

@@ -31,6 +31,7 @@ public final class Database implements MapOwner {
     long firstPiece;
 
     Doubt doubt = Doubt.NONE;
+    Archive archive = new Archive(new SpillingMap());
 
     /** What the state is for. */
     public enum Use {
@@ -53,9 +54,17 @@ public final class Database implements MapOwner {
 
     /** The table with this id, which is empty if it has never been written. */
     public Table table(long id) {
-        return tables.computeIfAbsent(id, Table::new);
+        Table table = find(id);
+        return table != null ? table : tables.computeIfAbsent(id, Table::new);
     }
 
+    /** The table with this id, if there is or was one. */
+    public @Nullable Table find(long id) {
+        Table table = tables.get(id);
+        return table != null ? table : archive.find(id);
+    }
+
+    /** All but those that have been archived. */
     public Collection<Table> tables() {
         return tables.values();
     }
@@ -64,6 +73,7 @@ public final class Database implements MapOwner {
     public void forEachMap(Consumer<SpillingMap> visitor) {
         tables.values().forEach(table -> table.forEachMap(visitor));
         staged.values().forEach(overlay -> visitor.accept(overlay.entries));
+        visitor.accept(archive.entries);
     }
 
     public Receipts receipts() {
@@ -126,6 +136,10 @@ public final class Database implements MapOwner {
                 addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
             case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
             case LogEntry.Answered answered -> receipts.retain(answered);
+            case LogEntry.Archive(long tableId) -> {
+                archive.add(table(tableId));
+                tables.remove(tableId);
+            }
             case LogEntry.Doubting doubting -> doubt = doubting.doubt();
             case LogEntry.SparseCommits _, LogEntry.Fill _ -> {}
             case LogEntry.Forget forget -> {

@@ -50,6 +50,7 @@ public final class DatabaseImage implements Checkpoint {
             staged.add(new ImagePiece.StagedHeader(tableId, overlay.hidesTable(), overlay.addedRows()));
             add(new ImagePiece.Staged(tableId), overlay.entries);
         });
+        add(new ImagePiece.Archived(), database.archive.entries);
         first.add(new ImagePiece.Header(
                 ImagePiece.VERSION,
                 point,

@@ -110,6 +110,7 @@ public final class DatabaseLoader implements MapOwner {
             database.receipts().load(saved.receipts(), saved.fates());
         }
         saved.tables().forEach(table -> restore(database.table(table.id()), table));
+        database.archive = new Archive(map(new ImagePiece.Archived()));
         for (ImagePiece.StagedHeader staged : saved.staged()) {
             SpillingMap entries = map(new ImagePiece.Staged(staged.tableId()));
             database.staged.put(staged.tableId(), new Overlay(entries, staged.hidesTable(), staged.addedRows()));

@@ -39,7 +39,7 @@ sealed interface ImagePiece {
     @Tag(3)
     record OfMap(MapName map, MapPiece piece) implements ImagePiece {}
 
-    /** One of a table's maps. */
+    /** One of the database's maps. */
     sealed interface MapName {}
 
     /** The base at depth 0, or a big transaction that is yet to be merged into it. The oldest comes first. */
@@ -51,6 +51,9 @@ sealed interface ImagePiece {
 
     @Tag(3)
     record Index(long tableId, int column) implements MapName {}
+
+    @Tag(4)
+    record Archived() implements MapName {}
 
     /** Version 2's entries of a table, or of the overlay that is staged for it. */
     @Tag(4)

@@ -41,6 +41,10 @@ final class Definitions {
         }
     }
 
+    void forget(long table) {
+        proposed.remove(table);
+    }
+
     /** Logs a fence for DDL that starts from this definition. It is logged even if it is up, since that may be uncommitted. */
     void fence(TableDef table, Runnable onCommitted) {
         proposer.proposeLast(merge(table.fenced()), onCommitted);

@@ -58,6 +58,7 @@ final class Scheduler {
     private final Definitions definitions;
     private final Committer committer;
     private final Lane lane;
+    private final Archiver archiver;
     private final TimeSlice slice;
     private List<Submission> parked = new ArrayList<>();
 
@@ -103,6 +104,7 @@ final class Scheduler {
         this.clearance = new Clearance(database, proposer, this::runParked);
         this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance, definitions);
         this.lane = new Lane(env, storage, context, proposer, committer, kept, this::holdBeforeLane, this::runParked);
+        this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
     }
 
     /** Finishes the drops that an earlier primary began. */
@@ -199,6 +201,7 @@ final class Scheduler {
         parked.clear();
         lane.stop();
         fences.stop();
+        archiver.stop();
         roomForRows.stop();
         kept.forget(_ -> true);
     }
