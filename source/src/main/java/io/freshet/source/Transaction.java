@@ -63,4 +63,7 @@ public interface Transaction {
 
     /** False once it has forgotten its history, which a rollback needs. */
     boolean canRollBack();
+
+    /** Whether {@link #forgetHistory} would free its memory at once, and not only after the next answer. */
+    boolean canForgetNow();
 }

@@ -150,6 +150,28 @@ class LimitsTest {
     }
 
     @Test
+    void idleTransactionsGiveUpTheirStatementsForAQueryAndStillCommit() throws SQLException {
+        List<Client> idle = new ArrayList<>();
+        try {
+            bystander.run("CREATE TABLE a.idled (id integer PRIMARY KEY, note text)");
+            while (idle.size() < 7) {
+                idle.add(connect());
+                idle.getLast().run("BEGIN; INSERT INTO a.idled SELECT id + " + 100_000 * idle.size() + ", note FROM a.t");
+            }
+            for (int cursor = 0; cursor < 6; cursor++) {
+                bystander.run("DECLARE held" + cursor + " CURSOR WITH HOLD FOR TABLE a.t");
+            }
+            idle.getFirst().run("COMMIT");
+            assertThat(bystander.value("SELECT count(*) FROM a.idled")).isEqualTo("20000");
+        } finally {
+            for (Client client : idle) {
+                client.close();
+            }
+            bystander.run("CLOSE ALL", "DROP TABLE a.idled");
+        }
+    }
+
+    @Test
     void aViewThatTheStoreHasNoRoomForSaysSo() throws SQLException {
         bystander.run("CREATE MATERIALIZED VIEW huge AS SELECT id, repeat(note, 4) FROM a.t");
         while (!bystander

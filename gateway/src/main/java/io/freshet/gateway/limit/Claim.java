@@ -30,9 +30,13 @@ public final class Claim implements AutoCloseable {
         return TAKEN.get();
     }
 
-    /** Claims this much in all, if there is room. Shrinking never fails. */
+    /** Claims this much in all, if there is room or {@linkplain RevocableClaim some can be made}. Shrinking never fails. */
     public synchronized boolean tryResize(long wanted) {
-        return tryResize(wanted, SHARED_BYTES);
+        if (tryResize(wanted, SHARED_BYTES)) {
+            return true;
+        }
+        long lacking = TAKEN.get() + counted(wanted) - counted(bytes) - most(wanted, SHARED_BYTES);
+        return !closed && RevocableClaim.revoke(lacking) && tryResize(wanted, SHARED_BYTES);
     }
 
     /** The same for what is kept only in case. That leaves a quarter of the memory to claims whose refusal fails a statement. */
@@ -42,7 +46,7 @@ public final class Claim implements AutoCloseable {
 
     private boolean tryResize(long wanted, long mostIfBig) {
         long more = counted(wanted) - counted(bytes);
-        long most = wanted <= SMALL_BYTES ? SHARED_BYTES + RESERVE_BYTES : mostIfBig;
+        long most = most(wanted, mostIfBig);
         if (more > 0
                 && (closed || TAKEN.getAndUpdate(taken -> taken + (taken + more > most ? 0 : more)) + more > most)) {
             return false;
@@ -108,6 +112,10 @@ public final class Claim implements AutoCloseable {
     public synchronized void close() {
         tryResize(0);
         closed = true;
+    }
+
+    private static long most(long wanted, long mostIfBig) {
+        return wanted <= SMALL_BYTES ? SHARED_BYTES + RESERVE_BYTES : mostIfBig;
     }
 
     private static long counted(long bytes) {

@@ -9,7 +9,6 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ReplicaReads;
@@ -50,7 +49,7 @@ public final class SourceWork {
     private List<Operation> queued = new ArrayList<>();
     private List<Reply> replies = new ArrayList<>();
     private long queuedBytes;
-    private final Claim histories = new Claim();
+    private final Histories histories;
 
     /** The rows that the writes answered so far have changed. */
     private long changedRows;
@@ -69,6 +68,7 @@ public final class SourceWork {
     SourceWork(Cluster cluster, Output output) {
         this.cluster = cluster;
         this.output = output;
+        this.histories = new Histories(cluster.env(), open.values());
         this.refusals = new Refusals(cluster);
     }
 
@@ -279,7 +279,7 @@ public final class SourceWork {
     }
 
     boolean canRollBack() {
-        return open.values().stream().allMatch(io.freshet.source.Transaction::canRollBack);
+        return histories.canRollBack();
     }
 
     void rollBackTo(Map<String, Long> marks) {
@@ -291,6 +291,7 @@ public final class SourceWork {
                         "this transaction can only be rolled back whole: it is too big to run again, or its COMMIT was cancelled");
             }
         });
+        histories.count();
     }
 
     void abandon() {
@@ -349,11 +350,8 @@ public final class SourceWork {
                         : done.effects().get(i).count();
             }
         }
-        if (!ended
-                && !histories.tryKeep(open.values().stream()
-                        .mapToLong(io.freshet.source.Transaction::historyBytes)
-                        .sum())) {
-            open.values().forEach(io.freshet.source.Transaction::forgetHistory);
+        if (!ended) {
+            histories.count();
         }
     }
 

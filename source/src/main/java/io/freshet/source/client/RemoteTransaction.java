@@ -135,6 +135,14 @@ final class RemoteTransaction implements Transaction {
     @Override
     public void forgetHistory() {
         maxHistoryBytes = MAX_SHORT_BYTES;
+        if (keptSteps == mark()) {
+            forgetIfTooLong();
+        }
+    }
+
+    @Override
+    public boolean canForgetNow() {
+        return keptSteps == mark() || historyBytes() <= MAX_SHORT_BYTES;
     }
 
     @Override
@@ -352,6 +360,10 @@ final class RemoteTransaction implements Transaction {
         for (int i = 0; i < effects.size(); i++) {
             remember(operations.get(i), WriterProtocol.digest(effects.get(i)), null);
         }
+        forgetIfTooLong();
+    }
+
+    private void forgetIfTooLong() {
         if (forgottenSteps > 0 || historyBytes > maxHistoryBytes) {
             forgottenSteps += history.size();
             history.clear();
