@@ -81,8 +81,10 @@ final class ExtendedProtocol {
     }
 
     private CompletableFuture<Done> bind(Job job, Frontend.Bind message) {
-        PreparedStatement statement = session.prepared.get(message.statement());
-        session.checkRunnable(statement.statement());
+        return runner.preparer.current(job, message.statement()).thenCompose(statement -> bind(job, message, statement));
+    }
+
+    private CompletableFuture<Done> bind(Job job, Frontend.Bind message, PreparedStatement statement) {
         List<SqlType> types = statement.shape().parameters();
         int supplied = message.values().size();
         if (supplied != types.size()) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.statement.Planned;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -57,13 +58,11 @@ final class Preparer {
         // Only a long text has been weighed.
         long bytes = Math.max(
                 job.memory().release(), statement == null ? 0 : (long) BYTES_PER_CHARACTER * statement.length());
-        if (statement == null || statement.syntax() instanceof Command || statement.isDefinition()) {
+        if (statement == null || !isPlanned(statement)) {
             return CompletableFuture.completedFuture(
                     new PreparedStatement(statement, new Shape(declared, null), bytes));
         }
-        return session.cluster
-                .withCurrentCatalog(job, () -> new FollowedNames(session).plan(job, statement))
-                .thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
+        return plan(job, statement).thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
     }
 
     /**
@@ -72,10 +71,39 @@ final class Preparer {
      * @param select runs a query of one row, and gives its values as these types
      */
     CompletableFuture<Invocation> resolve(
+            Job job,
             Invocation outer,
             Command.Execute execute,
             BiFunction<String, List<SqlType>, CompletableFuture<List<Datum>>> select) {
-        PreparedStatement prepared = session.prepared.get(execute.name());
+        return current(job, execute.name()).thenCompose(prepared -> resolve(prepared, outer, execute, select));
+    }
+
+    /** A prepared statement, with parameters that take the labels which their enums have now. */
+    CompletableFuture<PreparedStatement> current(Job job, String name) {
+        PreparedStatement prepared = session.prepared.get(name);
+        CachedStatement statement = prepared.statement();
+        session.checkRunnable(statement);
+        if (statement == null || !isPlanned(statement) || !prepared.shape().takesAnEnum()) {
+            return CompletableFuture.completedFuture(prepared);
+        }
+        return plan(job, statement)
+                .thenApply(planned ->
+                        new PreparedStatement(statement, prepared.shape().withLabelsOf(planned.shape()), prepared.bytes()));
+    }
+
+    private static boolean isPlanned(CachedStatement statement) {
+        return !(statement.syntax() instanceof Command) && !statement.isDefinition();
+    }
+
+    private CompletableFuture<Planned> plan(Job job, CachedStatement statement) {
+        return session.cluster.withCurrentCatalog(job, () -> new FollowedNames(session).plan(job, statement));
+    }
+
+    private static CompletableFuture<Invocation> resolve(
+            PreparedStatement prepared,
+            Invocation outer,
+            Command.Execute execute,
+            BiFunction<String, List<SqlType>, CompletableFuture<List<Datum>>> select) {
         CachedStatement statement = prepared.statement();
         List<SqlType> types = prepared.shape().parameters();
         if (statement == null || statement.syntax() instanceof Command) {

@@ -53,7 +53,7 @@ final class StatementRunner {
         CachedStatement statement = invocation.statement();
         session.checkRunnable(statement);
         if (statement.syntax() instanceof Command.Execute execute) {
-            return preparer.resolve(invocation, execute, (text, types) -> selectRow(job, text, types))
+            return preparer.resolve(job, invocation, execute, (text, types) -> selectRow(job, text, types))
                     .thenCompose(inner -> start(job, inner));
         }
         if (statement.syntax() instanceof Command command) {
@@ -124,7 +124,7 @@ final class StatementRunner {
     private static void checkShape(Invocation invocation, Planned planned) {
         if (!planned.shape().parameters().equals(invocation.types())
                 || (invocation.promised() != null
-                        && !invocation.promised().equals(planned.shape().columns()))) {
+                        && !planned.shape().gives(invocation.promised()))) {
             throw Backend.STALE_PLAN.toException();
         }
     }
