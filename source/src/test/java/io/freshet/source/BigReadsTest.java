@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import java.time.Duration;
 import static io.freshet.source.SimulatedSource.REPLICAS;
 import static io.freshet.source.SimulatedSource.position;
 import static java.time.Duration.ofMillis;
@@ -147,6 +148,23 @@ class BigReadsTest {
         source.sim.runFor(ofSeconds(1));
 
         assertThat(replies).filteredOn(ReadProtocol.Chunk.class::isInstance).hasSize(3);
+    }
+
+    @Test
+    void aReplicaClosesTheLongestStalledOfManyReads() {
+        long loaded = load(100);
+        source.sql.alter("ALTER TABLE s.accounts ADD body text DEFAULT repeat('x', 100000)");
+        List<Link<ReadProtocol.Request>> links = new ArrayList<>();
+        for (int reader = 0; reader < 35; reader++) {
+            links.add(source.client.network().connect("s-r1", ReadProtocol.PROTOCOL, _ -> {}));
+            links.getLast().send(new ReadProtocol.Select(select(3)));
+            links.getLast().send(new ReadProtocol.ReadSnapshot(loaded, 0, 0));
+            source.sim.runFor(Duration.ofMillis(100));
+        }
+        source.sim.runFor(ofSeconds(1));
+
+        assertThat(links.subList(0, 3)).noneMatch(Link::isOpen);
+        assertThat(links.subList(3, 35)).allMatch(Link::isOpen);
     }
 
     @Test

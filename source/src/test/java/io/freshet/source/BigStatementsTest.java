@@ -178,6 +178,12 @@ class BigStatementsTest {
                 .isEqualTo("53100");
         assertThat(VOTERS).allMatch(voter -> source.sim.node(voter).isRunning());
         assertThat(count(source.commit("SELECT * FROM s.t WHERE body = 'x'"))).isEqualTo(1000);
+
+        VOTERS.forEach(voter -> source.sim.node(voter).disk().setCapacity(1L << 30));
+        source.sim.runFor(ofSeconds(1));
+        assertThat(count(source.commit("UPDATE s.t SET body = repeat(md5(id::text), 1250)")))
+                .as("once there is room")
+                .isEqualTo(1000);
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /** A replica's read sessions, and what they hold on to together. */
 final class Readers {
     /** Each one that waits for its reader holds images and a few chunks. One that is closed goes on when its reader does. */
-    private static final long MAX_STALLED = Math.max(32, Heap.BYTES / (8 << 20));
+    private static final long LEAST_STALLED = 32;
 
     /** A fill reads its tables one after another at one position, and a reader that has lost its link comes back. */
     private static final Duration NEEDED_AFTER_CLOSING = Duration.ofSeconds(10);
@@ -23,6 +23,7 @@ final class Readers {
     private record Closed(long position, long nanos) {}
 
     private final Env env;
+    private final long maxStalled;
     private final Set<ReadSession> open = new LinkedHashSet<>();
 
     /** Oldest first. Their positions rise, since one that needs no more than a later one makes no difference. */
@@ -30,6 +31,7 @@ final class Readers {
 
     Readers(Env env) {
         this.env = env;
+        this.maxStalled = Math.max(LEAST_STALLED, Math.min(Heap.BYTES / (8 << 20), env.mapMemoryBytes() >> 20));
     }
 
     void add(ReadSession session) {
@@ -63,11 +65,11 @@ final class Readers {
 
     void beat() {
         open.forEach(ReadSession::beat);
-        if (open.size() > MAX_STALLED) {
+        if (open.size() > maxStalled) {
             open.stream()
                     .filter(ReadSession::isStalled)
                     .sorted(Comparator.comparingLong(ReadSession::lastSentNanos).reversed())
-                    .skip(MAX_STALLED)
+                    .skip(maxStalled)
                     .toList()
                     .forEach(ReadSession::close);
         }
