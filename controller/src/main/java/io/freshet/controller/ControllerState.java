@@ -1,9 +1,5 @@
 package io.freshet.controller;
 
-import io.freshet.plan.TableDef;
-import io.freshet.core.SqlState;
-import java.util.TreeSet;
-import java.util.Set;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
@@ -17,16 +13,20 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Membership;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +123,7 @@ final class ControllerState {
                 CatalogReceipts.@Nullable Image receipts,
                 @Nullable Map<Long, String> unfreedTables,
                 Witness.@Nullable Image witness,
- @Nullable List<Long> abortedTables)
+                @Nullable List<Long> abortedTables)
                 implements Image {}
     }
 
@@ -297,7 +297,8 @@ final class ControllerState {
                 membership,
                 receipts.image(),
                 unfreedTables,
-                witness.image(), List.copyOf(abortedTables))));
+                witness.image(),
+                List.copyOf(abortedTables))));
     }
 
     Restore restore() {

@@ -75,7 +75,6 @@ public sealed interface Operation {
      */
     record Drop(TableDef table) implements Operation {}
 
-
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless
      * they use a column that it has dropped, or insert rows without one that it requires.

@@ -1,6 +1,5 @@
 package io.freshet.source;
 
-import java.time.Duration;
 import static io.freshet.source.SimulatedSource.REPLICAS;
 import static io.freshet.source.SimulatedSource.position;
 import static java.time.Duration.ofMillis;
@@ -16,6 +15,7 @@ import io.freshet.sim.SimNode;
 import io.freshet.source.replica.Replica;
 import io.freshet.source.replica.Replicas;
 import io.freshet.source.wire.ReadProtocol;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

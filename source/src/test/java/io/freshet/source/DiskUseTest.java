@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a burst of writes leaves on disk must go again, however little is written after it. */
@@ -48,6 +49,38 @@ class DiskUseTest {
 
         assertThat(isKept(source, 40)).as("35 s old").isFalse();
         assertThat(isKept(source, 53)).as("under 30 s old").isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, false, true", "20, true, true", "45, false, false"})
+    void theLogOutlastsBothReplicasBeingAwayUnlessThatIsForLongerThanItIsKept(
+            int seconds, boolean paused, boolean kept) {
+        SimulatedSource source = new SimulatedSource(
+                1,
+                SCHEMA + "; " + Ledger.SCHEMA,
+                "source.window_bytes",
+                50_000,
+                "source.retention_seconds",
+                30,
+                "storage.memory_bytes",
+                1 << 20);
+        long first = source.load("accounts", 1, 10, id -> new long[] {id, id, id});
+        source.commit("INSERT INTO s.notes VALUES (0, '')");
+        tick(source, 3);
+        List<SimNode> replicas =
+                SimulatedSource.REPLICAS.stream().map(source.sim::node).toList();
+        replicas.forEach(paused ? SimNode::pause : SimNode::kill);
+        for (int second = 0; second < seconds; second++) {
+            source.commit("UPDATE s.notes SET body = repeat(md5('" + second + "'), 10000)");
+            tick(source, 1);
+        }
+        long last = source.head();
+        replicas.forEach(paused ? SimNode::resume : SimNode::restart);
+        tick(source, 2);
+
+        assertThat(isKept(source, first)).isEqualTo(kept);
+        assertThat(isKept(source, last - 10)).isEqualTo(kept);
+        assertThat(isKept(source, source.head() - 1)).isTrue();
     }
 
     private static boolean isKept(SimulatedSource source, long position) {

@@ -57,7 +57,7 @@ final class SourceBenchmark {
         this.rows = rows;
         this.writer = SourceWriter.connect(env, SourceProcesses.NAME);
         this.probe = SourceProbe.connect(env, SourceProcesses.NAME);
- probe.insistOn(null);
+        probe.insistOn(null);
         this.bulkEnv = env.fork("bulk");
         this.bulkWriter = CompletableFuture.supplyAsync(
                         () -> SourceWriter.connect(bulkEnv, SourceProcesses.NAME), bulkEnv)

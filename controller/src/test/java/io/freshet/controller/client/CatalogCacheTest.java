@@ -24,7 +24,8 @@ class CatalogCacheTest {
         SimDisk.Copy folder = gateway.disk().copy();
 
         assertThat(isKnown(config, folder)).isTrue();
-        ClusterConfig other = new ClusterConfig(config.version(), "another secret", true, config.settings(), config.nodes());
+        ClusterConfig other =
+                new ClusterConfig(config.version(), "another secret", true, config.settings(), config.nodes());
         assertThat(isKnown(other, folder)).isFalse();
     }
 

@@ -156,7 +156,8 @@ class LimitsTest {
             bystander.run("CREATE TABLE a.idled (id integer PRIMARY KEY, note text)");
             while (idle.size() < 7) {
                 idle.add(connect());
-                idle.getLast().run("BEGIN; INSERT INTO a.idled SELECT id + " + 100_000 * idle.size() + ", note FROM a.t");
+                idle.getLast()
+                        .run("BEGIN; INSERT INTO a.idled SELECT id + " + 100_000 * idle.size() + ", note FROM a.t");
             }
             for (int cursor = 0; cursor < 6; cursor++) {
                 bystander.run("DECLARE held" + cursor + " CURSOR WITH HOLD FOR TABLE a.t");

@@ -1,9 +1,9 @@
 package io.freshet.e2e.client;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +81,12 @@ class RerunsTest {
                 Rivals _ = new Rivals(BUMP, Integer.MAX_VALUE)) {
             for (int round = 0; round < ROUNDS; round++) {
                 wire.transcript().clear();
-                wire.run(first).add('H').run("SELECT pg_sleep(0.02)").run(BUMP).sync().await("Z");
+                wire.run(first)
+                        .add('H')
+                        .run("SELECT pg_sleep(0.02)")
+                        .run(BUMP)
+                        .sync()
+                        .await("Z");
                 assertThat(wire.transcript()).endsWith("C UPDATE 1 ", "Z I");
             }
         }

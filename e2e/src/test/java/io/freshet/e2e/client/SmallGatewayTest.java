@@ -1,8 +1,5 @@
 package io.freshet.e2e.client;
 
-import org.postgresql.copy.CopyIn;
-import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -22,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
 /** Gateways with small heaps, under clients that make them hold much, and as they start. None may end or let a stranger in. */
@@ -193,7 +193,8 @@ class SmallGatewayTest {
 
     @Test
     void aBigStepIsNotCopiedForEachSetOfColumns() throws Exception {
-        List<String> columns = IntStream.range(0, 7).mapToObj(place -> "c" + place).toList();
+        List<String> columns =
+                IntStream.range(0, 7).mapToObj(place -> "c" + place).toList();
         IntFunction<String> filter = subscriber -> IntStream.range(0, columns.size())
                 .filter(place -> ((subscriber + 1) >> place & 1) == 1)
                 .mapToObj(place -> columns.get(place) + " = 1")
@@ -241,8 +242,11 @@ class SmallGatewayTest {
             bystander.run(
                     "CREATE TABLE a.amounts (n numeric PRIMARY KEY)",
                     "CREATE MATERIALIZED VIEW amounts AS TABLE a.amounts");
-            String values = IntStream.rangeClosed(1, 1100).mapToObj(n -> "n=" + n + "e130000").collect(Collectors.joining("&"));
-            assertThat(Site.of(cluster.gateway(1)).get("/views/amounts?" + values)).contains("\"code\":\"54000\"");
+            String values = IntStream.rangeClosed(1, 1100)
+                    .mapToObj(n -> "n=" + n + "e130000")
+                    .collect(Collectors.joining("&"));
+            assertThat(Site.of(cluster.gateway(1)).get("/views/amounts?" + values))
+                    .contains("\"code\":\"54000\"");
         }
     }
 
@@ -252,7 +256,8 @@ class SmallGatewayTest {
     }
 
     /** How many rows of one commit each subscriber gets. None reads before it has been made. */
-    private static List<Integer> delivered(String view, String moreColumns, int subscribers, IntFunction<String> filter, String rows)
+    private static List<Integer> delivered(
+            String view, String moreColumns, int subscribers, IntFunction<String> filter, String rows)
             throws Exception {
         List<Client> clients = new ArrayList<>();
         try (Client writer = connect(2)) {

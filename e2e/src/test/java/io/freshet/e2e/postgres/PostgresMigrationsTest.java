@@ -251,9 +251,10 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     @Test
     void aPreparedStatementOutlivesANewLabel() throws SQLException {
         try (Following source = start(
-                "prepared_labels",
-                "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, mood mood)",
-                "INSERT INTO t VALUES (1, 'sad')"); Connection session = Following.freshet().connect(1)) {
+                        "prepared_labels",
+                        "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, mood mood)",
+                        "INSERT INTO t VALUES (1, 'sad')");
+                Connection session = Following.freshet().connect(1)) {
             source.createView("prepared_labels_v", "TABLE $.t");
             source.assertSame("prepared_labels_v", "TABLE t");
             Following.rows(session, "PREPARE by_mood AS SELECT mood FROM prepared_labels_v WHERE mood = $1");

@@ -1,21 +1,21 @@
 package io.freshet.e2e.simulation;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.freshet.source.SourceProbe;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.sim.Simulation;
+import io.freshet.source.SourceProbe;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,7 +104,8 @@ class DdlAndWritesSimulationTest {
         start(1);
         for (int rows : List.of(1, 20)) {
             succeed(two, "BEGIN");
-            IntStream.rangeClosed(1, rows).forEach(id -> succeed(two, "INSERT INTO a.old (id, x) VALUES (" + id + ", 1)"));
+            IntStream.rangeClosed(1, rows)
+                    .forEach(id -> succeed(two, "INSERT INTO a.old (id, x) VALUES (" + id + ", 1)"));
             succeed(one, ddl);
             assertThat(two.run("COMMIT").state()).isEqualTo("40001");
         }
@@ -118,7 +119,8 @@ class DdlAndWritesSimulationTest {
         BEGIN; SELECT 1 | INSERT INTO a.old (id, x) VALUES (1, 1); COMMIT | 40001
         BEGIN; SELECT 1 | SELECT x FROM a.old                             | 40001
         """)
-    void aStatementThatWaitsForDdlIsNotToldThatItsNamesAreMissing(String before, String statement, @Nullable String state) {
+    void aStatementThatWaitsForDdlIsNotToldThatItsNamesAreMissing(
+            String before, String statement, @Nullable String state) {
         start(1);
         for (String ddl : List.of(REMAKE, "ALTER TABLE a.old DROP x, ADD x int")) {
             succeed(two, before);
@@ -184,7 +186,10 @@ class DdlAndWritesSimulationTest {
 
     /** Commits the rows of a new table, and leaves its gateway cut off before the catalog has heard of it. */
     private List<SqlClient.Answer> strandNewTable(int rows) {
-        succeed(one, "BEGIN; CREATE TABLE a.new (id int PRIMARY KEY); INSERT INTO a.new SELECT generate_series(1, " + rows + ")");
+        succeed(
+                one,
+                "BEGIN; CREATE TABLE a.new (id int PRIMARY KEY); INSERT INTO a.new SELECT generate_series(1, " + rows
+                        + ")");
         sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
         List<SqlClient.Answer> commit = send(one, "COMMIT");
         sim.runFor(ofSeconds(1));

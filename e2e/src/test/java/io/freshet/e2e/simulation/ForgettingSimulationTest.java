@@ -1,6 +1,5 @@
 package io.freshet.e2e.simulation;
 
-import java.util.Objects;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.freshet.sim.Simulation;
 import io.freshet.store.RestoreMarks;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,8 +76,11 @@ class ForgettingSimulationTest {
     }
 
     private long commitOne() {
-        assertThat(writer.run("INSERT INTO a.ids VALUES (" + ++rows + ")").state()).isNull();
-        return Long.parseLong(Objects.requireNonNull(writer.run("SHOW freshet.last_commit").value()).substring(2));
+        assertThat(writer.run("INSERT INTO a.ids VALUES (" + ++rows + ")").state())
+                .isNull();
+        return Long.parseLong(
+                Objects.requireNonNull(writer.run("SHOW freshet.last_commit").value())
+                        .substring(2));
     }
 
     @Test

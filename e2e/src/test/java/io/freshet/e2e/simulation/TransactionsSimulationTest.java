@@ -2,11 +2,11 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
 
 /** Which source a transaction writes to, and how much it may read there. A request may return a megabyte. */
 class TransactionsSimulationTest {
@@ -15,7 +15,8 @@ class TransactionsSimulationTest {
             SELECT sum(x.n - y.n) + sum(y.n - z.n) FROM a.wide x JOIN a.wide y USING (id, pad) JOIN a.wide z USING (id, pad)
             WHERE y.n > -1 AND z.n > -2""";
 
-    private final Scenario scenario = new Scenario(1, 1, config -> config.withSetting("source.transaction_bytes", 1 << 20));
+    private final Scenario scenario =
+            new Scenario(1, 1, config -> config.withSetting("source.transaction_bytes", 1 << 20));
     private final SqlGateways gateways = new SqlGateways(scenario);
     private final SqlClient one = SqlClient.patient(scenario.sim, gateways, "gateway-1");
     private final SqlClient two = SqlClient.patient(scenario.sim, gateways, "gateway-2");
@@ -23,7 +24,8 @@ class TransactionsSimulationTest {
     @BeforeEach
     void define() {
         scenario.loaded = false;
-        gateways.run("CREATE TABLE a.wide (id int PRIMARY KEY, n int, pad text); CREATE TABLE b.notes (id int PRIMARY KEY)");
+        gateways.run(
+                "CREATE TABLE a.wide (id int PRIMARY KEY, n int, pad text); CREATE TABLE b.notes (id int PRIMARY KEY)");
     }
 
     private static String succeed(SqlClient client, String sql) {
@@ -75,7 +77,9 @@ class TransactionsSimulationTest {
         }
         long before = Long.parseLong(succeed(one, "SELECT sum(n) FROM a.wide"));
         scenario.sim.runFor(Duration.ofSeconds(1));
-        assertThat(Long.parseLong(succeed(one, "SELECT sum(n) FROM a.wide"))).as("writers go on").isGreaterThan(before + 10);
+        assertThat(Long.parseLong(succeed(one, "SELECT sum(n) FROM a.wide")))
+                .as("writers go on")
+                .isGreaterThan(before + 10);
     }
 
     private void keepWriting() {

@@ -1,9 +1,5 @@
 package io.freshet.gateway.http;
 
-import java.util.concurrent.CompletableFuture;
-import io.freshet.source.Weights;
-import io.freshet.gateway.limit.Claim;
-import io.freshet.gateway.async.Job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.Frontier;
@@ -15,16 +11,20 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
+import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
+import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
+import io.freshet.source.Weights;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

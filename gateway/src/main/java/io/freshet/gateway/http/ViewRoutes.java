@@ -36,13 +36,19 @@ final class ViewRoutes {
     }
 
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
-        return cluster.withCurrentCatalog(job, () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user).thenCompose(request -> {
-                    CompletableFuture<ViewRows> read = job.await(cluster.mirror()
-                            .read(request.view(), request.filter(), cluster.minFrontier(request.settings())));
-                    return cluster.failingRows()
-                            .name(job, user, List.of(request.view()), read)
-                            .thenApply(rows -> new Contents(request.view(), rows));
-                }))
+        return cluster.withCurrentCatalog(
+                        job,
+                        () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user)
+                                .thenCompose(request -> {
+                                    CompletableFuture<ViewRows> read = job.await(cluster.mirror()
+                                            .read(
+                                                    request.view(),
+                                                    request.filter(),
+                                                    cluster.minFrontier(request.settings())));
+                                    return cluster.failingRows()
+                                            .name(job, user, List.of(request.view()), read)
+                                            .thenApply(rows -> new Contents(request.view(), rows));
+                                }))
                 .thenCompose(contents -> send(job, exchange, contents, user));
     }
 
@@ -80,21 +86,24 @@ final class ViewRoutes {
 
     /** A request has no session to end, so the stream lasts only while {@code login} would still let it in. */
     CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user, Consumer<Catalog> login) {
-        return cluster.withCurrentCatalog(job, () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user).thenCompose(request -> {
-                    SubscriptionRequest subscription = new SubscriptionRequest(
-                            request.view(),
-                            request.filter(),
-                            request.after(),
-                            cluster.minFrontier(request.settings()),
-                            request.settings().progressInterval());
-                    CompletableFuture<Feed> opened = feeds.open(job, user, login, subscription, lag -> {
-                        if (exchange.hasBegun()) {
-                            exchange.body().write(Events.lag(lag));
-                            exchange.body().flush();
-                        }
-                    });
-                    return cluster.failingRows().name(job, user, List.of(request.view()), opened);
-                }))
+        return cluster.withCurrentCatalog(
+                        job,
+                        () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user)
+                                .thenCompose(request -> {
+                                    SubscriptionRequest subscription = new SubscriptionRequest(
+                                            request.view(),
+                                            request.filter(),
+                                            request.after(),
+                                            cluster.minFrontier(request.settings()),
+                                            request.settings().progressInterval());
+                                    CompletableFuture<Feed> opened = feeds.open(job, user, login, subscription, lag -> {
+                                        if (exchange.hasBegun()) {
+                                            exchange.body().write(Events.lag(lag));
+                                            exchange.body().flush();
+                                        }
+                                    });
+                                    return cluster.failingRows().name(job, user, List.of(request.view()), opened);
+                                }))
                 .thenCompose(feed -> stream(job, exchange, feed));
     }
 

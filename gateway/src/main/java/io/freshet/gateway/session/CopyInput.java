@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import java.util.function.BooleanSupplier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One COPY FROM STDIN. The socket is read, a chunk is parsed and earlier chunks are loaded all at the same time. */
@@ -115,16 +115,15 @@ final class CopyInput {
         if (last.byteSize() > CHUNK_BYTES) {
             return load(last).thenCompose(_ -> finish(RowBatch.EMPTY));
         }
-        return awaitLoads(loading::isEmpty)
-                .thenApply(_ -> {
-                    if (loader.emptyRows() > 0) {
-                        session.notice("empty rows skipped: " + loader.emptyRows());
-                    }
-                    source.queue(
-                            List.of(new Operation.Load(table, last)),
-                            _ -> Backend.commandComplete(session.output.buffer(), "COPY " + rows));
-                    return false;
-                });
+        return awaitLoads(loading::isEmpty).thenApply(_ -> {
+            if (loader.emptyRows() > 0) {
+                session.notice("empty rows skipped: " + loader.emptyRows());
+            }
+            source.queue(
+                    List.of(new Operation.Load(table, last)),
+                    _ -> Backend.commandComplete(session.output.buffer(), "COPY " + rows));
+            return false;
+        });
     }
 
     private static SqlException unexpected() {

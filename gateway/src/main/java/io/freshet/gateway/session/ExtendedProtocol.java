@@ -81,7 +81,9 @@ final class ExtendedProtocol {
     }
 
     private CompletableFuture<Done> bind(Job job, Frontend.Bind message) {
-        return runner.preparer.current(job, message.statement()).thenCompose(statement -> bind(job, message, statement));
+        return runner.preparer
+                .current(job, message.statement())
+                .thenCompose(statement -> bind(job, message, statement));
     }
 
     private CompletableFuture<Done> bind(Job job, Frontend.Bind message, PreparedStatement statement) {

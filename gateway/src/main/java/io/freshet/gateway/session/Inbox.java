@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import java.util.stream.Stream;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
@@ -12,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that a client has sent ahead. The socket isn't read while there are too many, or memory is short. */

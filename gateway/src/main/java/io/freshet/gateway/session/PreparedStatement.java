@@ -1,9 +1,9 @@
 package io.freshet.gateway.session;
 
-import io.freshet.sql.ast.Command;
-import io.freshet.sql.ast.Statement;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Statement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 record PreparedStatement(@Nullable CachedStatement statement, Shape shape, long bytes) {
     boolean mayWrite() {
-        return statement != null && switch (statement.syntax()) {
-            case Statement.Insert _, Statement.Update _, Statement.Delete _, Statement.Truncate _, Command.Execute _ -> true;
-            default -> false;
-        };
+        return statement != null
+                && switch (statement.syntax()) {
+                    case Statement.Insert _,
+                            Statement.Update _,
+                            Statement.Delete _,
+                            Statement.Truncate _,
+                            Command.Execute _ -> true;
+                    default -> false;
+                };
     }
 }

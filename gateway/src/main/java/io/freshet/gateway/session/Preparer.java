@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.gateway.statement.Planned;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -8,6 +7,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.Shape;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
@@ -87,8 +87,8 @@ final class Preparer {
             return CompletableFuture.completedFuture(prepared);
         }
         return plan(job, statement)
-                .thenApply(planned ->
-                        new PreparedStatement(statement, prepared.shape().withLabelsOf(planned.shape()), prepared.bytes()));
+                .thenApply(planned -> new PreparedStatement(
+                        statement, prepared.shape().withLabelsOf(planned.shape()), prepared.bytes()));
     }
 
     private static boolean isPlanned(CachedStatement statement) {

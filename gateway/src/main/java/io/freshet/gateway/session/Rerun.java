@@ -1,13 +1,13 @@
 package io.freshet.gateway.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.wire.Frontend;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way back to the start of a transaction that writes, for as long as its client has been sent nothing of it. Such a

@@ -123,8 +123,7 @@ final class StatementRunner {
 
     private static void checkShape(Invocation invocation, Planned planned) {
         if (!planned.shape().parameters().equals(invocation.types())
-                || (invocation.promised() != null
-                        && !planned.shape().gives(invocation.promised()))) {
+                || (invocation.promised() != null && !planned.shape().gives(invocation.promised()))) {
             throw Backend.STALE_PLAN.toException();
         }
     }

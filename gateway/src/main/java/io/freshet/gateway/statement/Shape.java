@@ -1,10 +1,10 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.expr.TypeKind;
-import java.util.stream.IntStream;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
         return columns != null
                 && areAlike(ColumnDef.types(columns), ColumnDef.types(promised))
                 && IntStream.range(0, columns.size())
-                        .allMatch(i -> columns.get(i).name().equals(promised.get(i).name()));
+                        .allMatch(i ->
+                                columns.get(i).name().equals(promised.get(i).name()));
     }
 
     public boolean takesAnEnum() {
@@ -37,7 +38,8 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
         return these.size() == those.size()
                 && IntStream.range(0, these.size())
                         .allMatch(i -> these.get(i).equals(those.get(i))
-                                || (isEnum(these.get(i)) && these.get(i).oid() == those.get(i).oid()));
+                                || (isEnum(these.get(i))
+                                        && these.get(i).oid() == those.get(i).oid()));
     }
 
     private static boolean isEnum(SqlType type) {

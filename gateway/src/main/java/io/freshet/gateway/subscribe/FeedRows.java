@@ -1,7 +1,5 @@
 package io.freshet.gateway.subscribe;
 
-import java.nio.ByteBuffer;
-import io.freshet.gateway.net.Output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.row.RowBatch;
@@ -10,12 +8,14 @@ import io.freshet.core.row.RowReader;
 import io.freshet.gateway.async.Computation;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.net.Output;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.wire.RowEncoder;
 import io.freshet.mirror.Update;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.gateway.async.Futures;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.source.TransactionResult;
@@ -46,8 +46,9 @@ final class Refusals {
      * can't get a newer catalog and would only make the same plan again.
      */
     private CompletableFuture<SqlError> afterDdl(Job job, SqlError error) {
-        CompletableFuture<?> current =
-                hasNewerCatalog() ? Futures.done() : Futures.attempt(() -> job.await(cluster.controller().refreshCatalog()));
+        CompletableFuture<?> current = hasNewerCatalog()
+                ? Futures.done()
+                : Futures.attempt(() -> job.await(cluster.controller().refreshCatalog()));
         return current.handle((_, _) -> hasNewerCatalog()
                 ? new SqlError(
                         SqlState.SERIALIZATION_FAILURE,

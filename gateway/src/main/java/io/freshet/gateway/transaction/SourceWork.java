@@ -335,11 +335,10 @@ public final class SourceWork {
     /** A call of this transaction, whose rows and memory are counted. */
     private CompletableFuture<TransactionResult> call(
             Job job, String source, List<Operation> operations, boolean commit) {
-        return call(job, transaction(source), operations, commit)
-                .thenCompose(result -> {
-                    account(operations, result, commit);
-                    return refusals.explain(job, result);
-                });
+        return call(job, transaction(source), operations, commit).thenCompose(result -> {
+            account(operations, result, commit);
+            return refusals.explain(job, result);
+        });
     }
 
     private void account(List<Operation> operations, TransactionResult result, boolean ended) {

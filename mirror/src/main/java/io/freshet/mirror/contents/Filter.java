@@ -1,9 +1,9 @@
 package io.freshet.mirror.contents;
 
-import io.freshet.core.row.RowBuilder;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;

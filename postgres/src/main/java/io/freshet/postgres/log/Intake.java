@@ -45,7 +45,7 @@ public final class Intake {
         this.env = env;
         this.group = group;
         this.tables = tables;
-        this.feeds = new Feeds(env);
+        this.feeds = new Feeds(env, group.storage(), tables.window());
         this.verdicts = new Verdicts(tables.standing().head());
     }
 

@@ -164,8 +164,8 @@ public final class PrimaryProbe implements SourceProbe {
         @Override
         public void onConnected(String leader) {
             if (insists) {
-link.send(new ProbeProtocol.Recall(bookmark));
-}
+                link.send(new ProbeProtocol.Recall(bookmark));
+            }
             questions.keySet().forEach(id -> link.send(new ProbeProtocol.Summarize(id)));
         }
 

@@ -101,8 +101,7 @@ public final class Statement {
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
                 case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
-                case WriterProtocol.AlterTemplate _ ->
-                    new Compiled(_ -> _ -> true, null);
+                case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };
         }

@@ -33,10 +33,7 @@ final class UsedColumns {
             }
             case WriterProtocol.LoadTemplate load ->
                 load.table().visiblePlaces().forEach(used.places::set);
-            case WriterProtocol.DropTemplate _,
-                    
-                    WriterProtocol.AlterTemplate _,
-                    WriterProtocol.FenceTemplate _ -> {}
+            case WriterProtocol.DropTemplate _, WriterProtocol.AlterTemplate _, WriterProtocol.FenceTemplate _ -> {}
         }
         return used;
     }

@@ -31,6 +31,7 @@ public final class EntryWindow {
     private LogPoint last;
     private long bytes;
     private int pins;
+    private @Nullable Overflow overflow;
 
     public EntryWindow(Env env) {
         this.env = env;
@@ -88,6 +89,14 @@ public final class EntryWindow {
         }
     }
 
+    /** From now on the entries that are dropped go here, and count as part of the window. Null ends that. */
+    public void setOverflow(@Nullable Overflow next) {
+        if (overflow != null) {
+            overflow.close();
+        }
+        overflow = next;
+    }
+
     /** From now on entries are dropped only for lack of room, until there has been an {@link #unpin} for each pin. */
     public void pin() {
         pins++;
@@ -99,13 +108,19 @@ public final class EntryWindow {
 
     /** The entry with this sequence number, if it is in the window. */
     public @Nullable CommittedEntry get(long sequence) {
-        return sequence > base.sequence() && sequence <= last.sequence() ? entryAt(sequence) : null;
+        if (sequence <= base.sequence()) {
+            return overflow == null ? null : overflow.get(sequence);
+        }
+        return sequence <= last.sequence() ? entryAt(sequence) : null;
     }
 
     /** Whether the log passed through this very point, and every entry since is in the window. */
     public boolean continuesFrom(LogPoint point) {
+        if (point.equals(base) || (overflow != null && overflow.startsAt(point))) {
+            return true;
+        }
         CommittedEntry entry = get(point.sequence());
-        return point.equals(entry == null ? base : entry.point());
+        return entry != null && point.equals(entry.point());
     }
 
     /** The entries after this sequence number, which must be in the window, up to about {@code wantedBytes}. */
@@ -113,7 +128,7 @@ public final class EntryWindow {
         List<CommittedEntry> found = new ArrayList<>();
         long size = 0;
         for (long next = sequence + 1; next <= last.sequence() && size < wantedBytes; next++) {
-            found.add(entryAt(next));
+            found.add(Check.notNull(get(next), "an entry of the window"));
             size += found.getLast().byteSize();
         }
         return found;
@@ -154,6 +169,9 @@ public final class EntryWindow {
     private void dropFirst() {
         CommittedEntry dropped = held(first).entry();
         entries.set(first++, null);
+        if (overflow != null) {
+            overflow.add(base, dropped);
+        }
         base = dropped.point();
         bytes -= dropped.byteSize();
         if (first > entries.size() / 2) {

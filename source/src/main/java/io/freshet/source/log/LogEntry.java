@@ -116,7 +116,9 @@ public sealed interface LogEntry {
                     SparseSeal _,
                     EmptyCommit _,
                     Bar _,
-                    Answered _, Doubting _, Archive _ -> this;
+                    Answered _,
+                    Doubting _,
+                    Archive _ -> this;
         };
     }
 
@@ -137,7 +139,9 @@ public sealed interface LogEntry {
                     Index _,
                     EmptyCommit _,
                     Bar _,
-                    Answered _, Doubting _, Archive _ -> before;
+                    Answered _,
+                    Doubting _,
+                    Archive _ -> before;
         };
     }
 }

@@ -69,7 +69,6 @@ final class LogRead implements ActiveRead {
                 transactions.add(new ReadProtocol.Logged(span.positionOf().applyAsLong(i), changes));
             }
         }
-        return new ReadProtocol.LogChunk(
-                tables, transactions, rest);
+        return new ReadProtocol.LogChunk(tables, transactions, rest);
     }
 }

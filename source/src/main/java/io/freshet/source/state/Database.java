@@ -1,11 +1,11 @@
 package io.freshet.source.state;
 
-import io.freshet.source.log.Doubt;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.Doubt;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.log.Receipt;

@@ -58,7 +58,8 @@ public final class DatabaseImage implements Checkpoint {
                 database.firstPiece(),
                 staged,
                 database.receipts().all(),
-                database.receipts().fates().image(), database.doubt()));
+                database.receipts().fates().image(),
+                database.doubt()));
     }
 
     /** Adds the entries that led up to it, so that a voter which starts from it can still feed a replica that lacks them. */

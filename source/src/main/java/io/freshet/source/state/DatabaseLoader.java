@@ -1,11 +1,11 @@
 package io.freshet.source.state;
 
-import io.freshet.source.log.Doubt;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.Doubt;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;

@@ -1,10 +1,10 @@
 package io.freshet.source.state;
 
-import io.freshet.source.log.Doubt;
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Doubt;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
@@ -29,7 +29,8 @@ sealed interface ImagePiece {
             long firstPiece,
             List<StagedHeader> staged,
             List<Receipts.Issued> receipts,
-            Fates.@Nullable Image fates, @Nullable Doubt doubt)
+            Fates.@Nullable Image fates,
+            @Nullable Doubt doubt)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */

@@ -1,7 +1,5 @@
 package io.freshet.source.voter;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.SqlError;
@@ -13,7 +11,9 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -48,6 +48,11 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
         return closed;
     }
 
+    /** Whether the replica has this entry, as far as can be told here. What a full link was given may never arrive. */
+    boolean hasDelivered(long sequence) {
+        return sent != null && sent.sequence() >= sequence && link.isWritable();
+    }
+
     @Override
     public void onMessage(FeedProtocol.Request request) {
         switch (request) {

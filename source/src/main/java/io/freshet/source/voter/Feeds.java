@@ -2,7 +2,10 @@ package io.freshet.source.voter;
 
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.Overflow;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +19,15 @@ public final class Feeds {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(12);
 
     private final Env env;
+    private final EntryWindow window;
     private final List<FeedSession> sessions = new ArrayList<>();
     private @Nullable Timer due;
 
-    public Feeds(Env env) {
+    public Feeds(Env env, Storage storage, EntryWindow window) {
         this.env = env;
+        this.window = window;
+        window.setOverflow(new Overflow(
+                env, storage, sequence -> sessions.stream().anyMatch(session -> session.hasDelivered(sequence))));
     }
 
     public void add(FeedSession session) {
@@ -37,12 +44,16 @@ public final class Feeds {
     }
 
     public void sendNow() {
-        stop();
+        cancelDue();
         sessions.forEach(FeedSession::sendEntries);
     }
 
-    /** Cancels the next sending. */
     public void stop() {
+        cancelDue();
+        window.setOverflow(null);
+    }
+
+    private void cancelDue() {
         if (due != null) {
             due.cancel();
             due = null;

@@ -1,6 +1,5 @@
 package io.freshet.source.voter;
 
-import java.util.function.LongPredicate;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ final class Fences {
     private final Set<Consumer<TableDef>> watchers = new LinkedHashSet<>();
     private final Timer ticker;
 
-        private final Map<Long, Tentative> tentative = new LinkedHashMap<>();
+    private final Map<Long, Tentative> tentative = new LinkedHashMap<>();
 
     private record Tentative(TableDef table, int periods) {}
 
@@ -153,7 +153,8 @@ final class Fences {
     }
 
     private void tick() {
-        tentative.replaceAll((id, waiting) -> new Tentative(waiting.table, isCommitting.test(id) ? 0 : waiting.periods + 1));
+        tentative.replaceAll(
+                (id, waiting) -> new Tentative(waiting.table, isCommitting.test(id) ? 0 : waiting.periods + 1));
         for (Tentative waiting : tentative.values()) {
             if (waiting.periods > TENTATIVE_PERIODS) {
                 watchers.forEach(watcher -> watcher.accept(waiting.table));

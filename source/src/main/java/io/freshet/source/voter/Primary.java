@@ -39,7 +39,7 @@ final class Primary {
         this.database = database;
         this.window = window;
         this.slice = new TimeSlice(env);
-        this.feeds = new Feeds(env);
+        this.feeds = new Feeds(env, group.storage(), window);
         // An earlier primary may have acknowledged any entry that this one inherited.
         this.acknowledgements = new Acknowledgements(env, database.point().head());
         this.proposer = new Proposer(env, group, database, acknowledgements);

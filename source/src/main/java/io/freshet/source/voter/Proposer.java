@@ -122,7 +122,7 @@ final class Proposer {
     void seal(LogEntry.Seal seal, Runnable onCommitted, LongConsumer answer) {
         proposeLast(seal, () -> {
             long position = database.point().head();
- head = Math.max(head, position);
+            head = Math.max(head, position);
             acknowledgements.await(position, 0, () -> answer.accept(position));
             onCommitted.run();
             confirm(0);

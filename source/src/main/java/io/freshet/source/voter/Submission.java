@@ -43,7 +43,6 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return run.patienceNanos() > 0;
     }
 
-
     boolean uses(long table) {
         return calls.stream().anyMatch(call -> call.statement().tableId() == table);
     }

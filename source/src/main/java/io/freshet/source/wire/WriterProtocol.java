@@ -146,7 +146,6 @@ public final class WriterProtocol {
     @Tag(6)
     public record FenceTemplate(TableDef table, @Nullable SqlError unlessEmpty) implements Template {}
 
-
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply extends LeaderWriter.Reply {}
 
