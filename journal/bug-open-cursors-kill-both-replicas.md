@@ -6,6 +6,6 @@
 
 **Fix.** A replica sends three chunks ahead of its reader, and closes the longest stalled of many reads. The gateway claims each read's chunks. Closing alone would not do: a closed link keeps its buffer for 10 s.
 
-**Test.** `BigReadsTest.aReplicaSendsOnlyAFewChunksAheadOfItsReader`. The closing and the claim are shown only by the script.
+**Test.** `BigReadsTest.aReplicaSendsOnlyAFewChunksAheadOfItsReader`. `aReplicaClosesTheLongestStalledOfManyReads` has the closing. The claim is shown only by the script.
 
 **Cost.** A small message for each chunk of a long read. Many big reads at once can get `53200`.

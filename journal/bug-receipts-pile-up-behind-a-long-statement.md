@@ -6,6 +6,6 @@
 
 **Fix.** After each megabyte of receipts the writer says which requests are still open, and the source logs that. A checkpoint of an earlier release keeps the rows of only a quarter of the heap's worth of receipts.
 
-**Test.** `BigStatementsTest.receiptsGoThoughAnOlderRequestIsOpen`. Loading such a checkpoint has no test.
+**Test.** `BigStatementsTest.receiptsGoThoughAnOlderRequestIsOpen`. `ReceiptsTest` loads such a pile.
 
 **Cost.** A new kind of log entry, a few times a second under full load.

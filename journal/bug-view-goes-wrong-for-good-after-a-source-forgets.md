@@ -13,5 +13,4 @@ check is reopened as after a restore.
 
 **Cost.** About 20 bytes a source in each logged moment. After most of a shard's voters restart, reads wait for the controller. A first version gave up waiting after 2 s, which made the promise depend on a timeout.
 
-**Left.** These all need two bad disks in one group. The source still takes writes at used positions. While the controller is away, a worker that is behind
-could read the new history up to a moment that it already has.
+**Left then.** The source still took writes at used positions, and while the controller was away a worker that was behind could read them. Both are [fixed](bug-source-that-forgot-uses-positions-again.md).

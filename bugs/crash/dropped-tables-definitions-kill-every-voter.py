@@ -48,4 +48,6 @@ def readable():
         return False
 
 
-verdict(not died, f"{died} ran out of memory in {rounds} rounds. After a restart, a.kept can be read: {until(readable, 20)}")
+verdict(
+    not died, f"{died} ran out of memory in {rounds} rounds. After a restart, a.kept can be read: {until(readable, 20)}"
+)

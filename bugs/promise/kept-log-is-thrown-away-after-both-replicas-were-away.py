@@ -35,7 +35,9 @@ def trial(names):
     for name in names:
         cluster.freshet("start", name)
     assert until(lambda: all(node["ready"] for node in cluster.nodes()), 60)
-    answers = [attempt(db, f"SELECT count(*) FROM freshet.changes('a', {a}, {b})") for a, b in ((0, before), (before, head))]
+    answers = [
+        attempt(db, f"SELECT count(*) FROM freshet.changes('a', {a}, {b})") for a, b in ((0, before), (before, head))
+    ]
     print(f"{names} away: the log from before gives {answers[0]}, and that from meanwhile {answers[1]}")
     return answers == [[(before,)], [(head - before,)]]
 
