@@ -1,6 +1,7 @@
 package io.freshet.e2e.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.Frontier;
@@ -9,6 +10,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +58,21 @@ class ReplaceViewTest {
 
     private CopyOut subscribe(Client client, String what) throws SQLException {
         return client.driver().getCopyAPI().copyOut(sql("COPY (SUBSCRIBE " + what + ") TO STDOUT"));
+    }
+
+    private void forEachOf300(String statement) throws SQLException {
+        run(IntStream.range(0, 300).mapToObj(statement::formatted).collect(Collectors.joining("; ", "BEGIN; ", "; COMMIT")));
+    }
+
+    @Test
+    void oneTransactionRestatesHundredsOfViews() throws SQLException {
+        forEachOf300("CREATE MATERIALIZED VIEW @v_%d AS SELECT 1 AS n");
+        try {
+            assertThatCode(() -> forEachOf300("CREATE OR REPLACE MATERIALIZED VIEW @v_%d AS SELECT 1 AS n"))
+                    .doesNotThrowAnyException();
+        } finally {
+            forEachOf300("DROP MATERIALIZED VIEW @v_%d");
+        }
     }
 
     /** The lines of the next frontier that changes a row, each as its diff and values. */

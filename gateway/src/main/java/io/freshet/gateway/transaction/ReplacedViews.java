@@ -10,6 +10,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The views that a transaction replaces. Its commit is answered when they have switched, or have failed to. */
 final class ReplacedViews {
@@ -53,7 +55,7 @@ final class ReplacedViews {
         return Futures.repeat(() -> isPending() ? Futures.againAfter(job.sleep(POLL_PERIOD)) : Futures.stop())
                 .exceptionallyCompose(failure -> abandon(Futures.toError(failure)))
                 .thenApply(done -> {
-                    requests.values().forEach(request -> requireSwitched(request, alone));
+                    requireSwitched(alone);
                     return done;
                 });
     }
@@ -79,14 +81,21 @@ final class ReplacedViews {
         });
     }
 
-    private void requireSwitched(ViewDef request, boolean alone) {
-        SqlError error = cluster.catalog()
-                .replacements()
-                .ending(request.id())
-                .orElseThrow(() -> new SqlException(
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "it is no longer known whether " + request.name() + " was replaced"))
-                .error();
+    /** The catalog keeps only the latest endings. The requests that had anything to build end last, and all alike. */
+    private void requireSwitched(boolean alone) {
+        List<Replacements.Ending> known = requests.values().stream()
+                .flatMap(request -> cluster.catalog().replacements().ending(request.id()).stream())
+                .toList();
+        if (known.isEmpty() && !requests.isEmpty()) {
+            throw new SqlException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "it is no longer known whether "
+                            + requests.values().iterator().next().name() + " was replaced");
+        }
+        SqlError error = known.stream()
+                .flatMap(ending -> Stream.ofNullable(ending.error()))
+                .findFirst()
+                .orElse(null);
         if (error != null) {
             throw alone
                     ? error.toException()
