@@ -91,6 +91,16 @@ class FollowedBindingTest {
     }
 
     @Test
+    void decodedTextIsInTheCollationOfAnEncodingsName() {
+        assertThat(select("SELECT convert_from(k::text::bytea, 'UTF8') FROM shop.child")
+                        .columns()
+                        .getFirst()
+                        .type()
+                        .collation())
+                .isEqualTo(Collation.C);
+    }
+
+    @Test
     void copyLeavesOutChildrenButNotPartitions() {
         assertThat(copied("parent").find(Plan.TableScan.class))
                 .extracting(scan -> scan.table().name())

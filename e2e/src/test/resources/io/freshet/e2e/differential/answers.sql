@@ -177,3 +177,6 @@ SELECT (SELECT i + 1) FROM generate_series(1, 2) i GROUP BY i + 1
 SELECT i IS NOT NULL, NOT i IS NULL, i + (1 + 1), i + 2 IN (SELECT 3) FROM generate_series(1, 2) i GROUP BY 1, 2, 3, i + 2 ORDER BY 3
 SELECT i + 1 FROM generate_series(1, 2) i JOIN (VALUES (1::bigint)) v (i) USING (i) GROUP BY i
 SELECT int8(i) + 1 FROM generate_series(1, 2) i GROUP BY i::bigint ORDER BY 1
+
+-- A star within a row stands for its columns
+SELECT row_to_json(ROW(t.*))::text, to_jsonb((t.*, 5)), to_jsonb(ROW(t)) FROM (VALUES (1, 'a')) t (id, v)

@@ -66,6 +66,7 @@ SELECT id, email LIKE 'ANN%', email LIKE '%X.com', email LIKE '_v%.COM', strpos(
 
 -- citext
 SELECT id, login = 'ann@X.com', login = 'ann@X.com'::text, login::text = 'ann@x.com', login < 'B', login IN ('ÉVA@X.COM', 'a', 'b'), login = ANY ('{BOB@x.com}'), name::citext = 'MÜLLER' FROM $.t
+SELECT id, split_part(login, '', 2), split_part(''::citext, login, 1) FROM $.t
 SELECT lower(login), count(*) FROM $.t GROUP BY login
 SELECT count(DISTINCT login), lower(min(login)), lower(max(login)), pg_typeof(min(login))::text FROM $.t
 SELECT t.id, a.login FROM $.t LEFT JOIN $.accounts a ON t.login = a.login

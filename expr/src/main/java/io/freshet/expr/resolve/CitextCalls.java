@@ -55,7 +55,8 @@ final class CitextCalls {
             case "strpos/0" -> call(name, call("lower", subject), call("lower", sought));
             case "replace/1" -> replace(subject, sought, text(rest.getFirst()));
             case "split_part/1" ->
-                resolver.subscript(call("string_to_array", replace(subject, sought, sought), sought), rest.getFirst());
+                resolver.subscript(
+                        call("regexp_split_to_array", subject, quoted(sought), Exprs.text("i")), rest.getFirst());
             case "translate/1" ->
                 call(
                         name,
@@ -81,9 +82,12 @@ final class CitextCalls {
     }
 
     private Expr replace(Expr subject, Expr sought, Expr replacement) {
-        Expr quoted =
-                call("regexp_replace", sought, Exprs.text("([^a-zA-Z_0-9])"), Exprs.text("\\\\\\1"), Exprs.text("g"));
-        return call("regexp_replace", subject, quoted, replacement, Exprs.text("gi"));
+        return call("regexp_replace", subject, quoted(sought), replacement, Exprs.text("gi"));
+    }
+
+    /** A pattern that matches the text itself. */
+    private Expr quoted(Expr text) {
+        return call("regexp_replace", text, Exprs.text("([^a-zA-Z_0-9])"), Exprs.text("\\\\\\1"), Exprs.text("g"));
     }
 
     private Expr text(Expr value) {

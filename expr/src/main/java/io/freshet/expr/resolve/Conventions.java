@@ -70,6 +70,14 @@ public record Conventions(
         return collated.scalar().detail() == null ? withDetailOf(collated, operands) : collated;
     }
 
+    /** The collation of a function's result, if its operands don't decide it. An encoding is a {@code name}, which is in C. */
+    @Nullable
+    Collated ofResult(String function) {
+        return collation != null && function.equals("convert_from")
+                ? new Collated(Collation.C, Collated.Strength.IMPLICIT)
+                : null;
+    }
+
     @Nullable
     Collated collationOf(List<Expr> operands) {
         Collated met = null;

@@ -350,7 +350,9 @@ public final class Resolver {
         return coercion.inZone(Encodings.guard(
                 conventions.encoding(),
                 new Expr.Call(
-                        name, operands, conventions.complete(choice.result().with(null), arguments))));
+                        name,
+                        operands,
+                        conventions.complete(choice.result().with(conventions.ofResult(name)), arguments))));
     }
 
     private @Nullable Expr clock(String name) {

@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import java.util.ArrayList;
+import io.freshet.expr.value.Range;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.function.AggregateParts;
@@ -47,9 +49,13 @@ final class RowValues {
 
     private Expr bind(Expression argument, Function<List<Field>, Expr> form) {
         if (argument instanceof Expression.Row(List<Expression> fields) && !fields.isEmpty()) {
-            return form.apply(IntStream.range(0, fields.size())
-                    .mapToObj(i -> new Field("f" + (i + 1), context.resolver.settle(bind(fields.get(i), form))))
-                    .toList());
+            List<Expr> values = new ArrayList<>();
+            for (Expression field : fields) {
+                values.addAll(field instanceof Expression.Star(List<String> qualifier) && !qualifier.isEmpty()
+                        ? Field.values(scope.range(qualifier).fields())
+                        : List.of(context.resolver.settle(bind(field, form))));
+            }
+            return form.apply(Field.zip(IntStream.rangeClosed(1, values.size()).mapToObj(i -> "f" + i).toList(), values));
         }
         if (argument instanceof Expression.Call(Name name, List<Expression> values, Expression.CallOptions options)
                 && name.name().equals("array_agg")
