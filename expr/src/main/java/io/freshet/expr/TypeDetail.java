@@ -19,7 +19,7 @@ public sealed interface TypeDetail {
      * An enum. Two databases' enums are the same type if they look the same.
      *
      * @param labels in their order
-     * @param ids of the labels in their database, which outlast their renaming
+     * @param ids of the labels, which outlast their renaming. No other source has the same, nor this one after a RESYNC.
      */
     @Tag(1)
     record Enumeration(String schema, String name, List<String> labels, List<Long> ids) implements Named {
@@ -31,6 +31,11 @@ public sealed interface TypeDetail {
         /** Whether that is this very enum at another time. */
         public boolean isVersionOf(@Nullable TypeDetail other) {
             return other instanceof Enumeration that && !Collections.disjoint(ids, that.ids);
+        }
+
+        /** Whether that is this very enum, unchanged. */
+        public boolean isSameVersion(@Nullable TypeDetail other) {
+            return other instanceof Enumeration that && equals(that) && ids.equals(that.ids);
         }
 
         /** What one of this version's labels is called in a later one. Any other text is left as it is. */

@@ -2,12 +2,15 @@ package io.freshet.plan;
 
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -31,7 +34,7 @@ public final class FollowedTables {
     /** Whether a view's plan must be bound again, because a table that it reads itself is no longer as it was. */
     public boolean isStale(Plan plan) {
         return plan.find(Plan.TableScan.class).stream().anyMatch(scan -> isChanged(scan.table()))
-                && (usesAlteredRows(plan, FollowedTables::guardsWholeRows)
+                && (usesAlteredRows(plan, FollowedTables::isOfThisRelease)
                         || ColumnUse.ofScans(plan).entrySet().stream()
                                 .anyMatch(use -> use.getKey() instanceof Plan.TableScan(TableDef bound)
                                         && isStale(bound, use.getValue().stream())));
@@ -64,9 +67,36 @@ public final class FollowedTables {
         TableDef now = catalog.table(bound.id()).orElse(null);
         return now == null
                 || !now.heirs().equals(bound.heirs())
+                || hasOtherConventions(bound)
                 || places.anyMatch(place -> now.dropped().contains(place)
-                        || (place < now.columns().size()
-                                && !now.types().get(place).equals(bound.types().get(place))));
+                        || (place < now.columns().size() && isRetyped(bound, now, place)));
+    }
+
+    /** Whether a database that the view reads, at any depth, has another default collation or encoding than it was planned for. */
+    public boolean hasOtherConventions(ViewDef view) {
+        return tablesOf(view).stream().anyMatch(this::hasOtherConventions);
+    }
+
+    private boolean hasOtherConventions(TableDef bound) {
+        Upstream then = bound.upstream();
+        Upstream now = catalog.table(bound.id())
+                .filter(FollowedTables::isOfThisRelease)
+                .map(TableDef::upstream)
+                .orElse(null);
+        return then != null
+                && now != null
+                && !(Objects.equals(then.collation(), now.collation())
+                        && Objects.equals(then.encoding(), now.encoding()));
+    }
+
+    /** An enum whose labels only have other ids counts, or its views could not follow a later renaming. */
+    private static boolean isRetyped(TableDef bound, TableDef now, int place) {
+        SqlType type = now.columns().get(place).type();
+        SqlType was = bound.columns().get(place).type();
+        return !type.equals(was)
+                || (isOfThisRelease(now)
+                        && was.scalar().detail() instanceof TypeDetail.Enumeration labels
+                        && !labels.isSameVersion(type.scalar().detail()));
     }
 
     /** A table that the view reads, at any depth, and that can't be read at this frontier. */
@@ -135,7 +165,8 @@ public final class FollowedTables {
                 && ColumnUse.usesWholeRows(plan);
     }
 
-    private static boolean guardsWholeRows(TableDef table) {
+    /** Earlier releases planned fewer views again, and their changes to the catalog may be replayed. */
+    private static boolean isOfThisRelease(TableDef table) {
         return table.upstream() != null && Boolean.TRUE.equals(table.upstream().guardsWholeRows());
     }
 

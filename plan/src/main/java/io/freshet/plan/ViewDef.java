@@ -131,6 +131,12 @@ public record ViewDef(
         return references != null ? references : Reference.of(plan);
     }
 
+    public ViewDef withMeanings(List<Reference> meanings) {
+        return new ViewDef(
+                id, name, sql, columns, plan, sources, relation, since, meanings, failure, timeZone, dialect,
+                writtenAt);
+    }
+
     /** This view, with the id, columns and plan that binding its query again has given. */
     public ViewDef replanned(ViewDef bound, List<Reference> meanings) {
         return new ViewDef(

@@ -68,6 +68,17 @@ class RenewalTest {
     }
 
     @Test
+    void aDroppedColumnThatCouldNotBeNullIsStillNotNull() {
+        catalog = catalog.apply(bind(catalog, "CREATE TABLE s.u (id int PRIMARY KEY, gone int NOT NULL)"));
+        String query = "SELECT id FROM s.u WHERE gone IS NOT NULL";
+        ViewDef old = store(query, query);
+        catalog = catalog.apply(bind(catalog, "ALTER TABLE s.u DROP COLUMN gone"));
+
+        assertThat(renew(old).orElseThrow().view().plan())
+                .isEqualTo(view("SELECT id FROM s.u").plan());
+    }
+
+    @Test
     void aViewThatIsRefusedNowFails() {
         ViewDef old = store(
                 "SELECT id FROM s.t WHERE ARRAY[id] = ARRAY[length(c)::bigint]",

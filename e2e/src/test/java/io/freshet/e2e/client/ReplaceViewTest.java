@@ -61,7 +61,9 @@ class ReplaceViewTest {
     }
 
     private void forEachOf300(String statement) throws SQLException {
-        run(IntStream.range(0, 300).mapToObj(statement::formatted).collect(Collectors.joining("; ", "BEGIN; ", "; COMMIT")));
+        run(IntStream.range(0, 300)
+                .mapToObj(statement::formatted)
+                .collect(Collectors.joining("; ", "BEGIN; ", "; COMMIT")));
     }
 
     @Test

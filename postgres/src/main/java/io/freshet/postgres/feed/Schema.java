@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -198,7 +199,11 @@ public final class Schema {
 
     /** The same again for a table that has left the publication and come back. A restore may give its oid to another. */
     private long identityOf(Layout.Table table) {
-        return Hashing.combine(Hashing.combine(source.id(), salt == null ? source.resyncs() : salt), table.oid()) >>> 2
+        return identityOf(table.oid());
+    }
+
+    private long identityOf(long oid) {
+        return Hashing.combine(Hashing.combine(source.id(), salt == null ? source.resyncs() : salt), oid) >>> 2
                 | LEAST_ID;
     }
 
@@ -237,8 +242,16 @@ public final class Schema {
     }
 
     /** NOT NULL can be dropped under a view, so only the key is declared to be. */
-    private static ColumnDef columnOf(Layout.Table table, Layout.Column column) {
-        return new ColumnDef(column.name(), column.type(), table.key().contains(column.name()), null);
+    private ColumnDef columnOf(Layout.Table table, Layout.Column column) {
+        SqlType type = column.type().scalar().detail() instanceof TypeDetail.Enumeration theirs
+                ? column.type()
+                        .withDetail(new TypeDetail.Enumeration(
+                                theirs.schema(),
+                                theirs.name(),
+                                theirs.labels(),
+                                theirs.ids().stream().map(this::identityOf).toList()))
+                : column.type();
+        return new ColumnDef(column.name(), type, table.key().contains(column.name()), null);
     }
 
     private static List<Integer> keyOf(Layout.Table table, List<ColumnDef> columns) {

@@ -12,6 +12,7 @@ import io.freshet.expr.resolve.Conventions;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Upstream;
 import io.freshet.sql.ast.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class Databases {
     private final List<TypeDetail.Enumeration> writtenFor;
     /** The sources that the statement has been seen to read. */
     private final Set<String> read = new TreeSet<>();
+
+    /** The enums that it has been seen to name. */
+    private final List<TypeDetail.Enumeration> named = new ArrayList<>();
 
     Databases(Catalog catalog) {
         this(catalog, List.of());
@@ -81,8 +85,7 @@ final class Databases {
         List<SqlType> renamed = find((source, type) -> writtenFor.stream()
                 .anyMatch(written -> written.isVersionOf(type.detail()) && isCalled(name, source, written)));
         List<SqlType> found = renamed.isEmpty()
-                ? find((source, type) ->
-                        type.detail() instanceof TypeDetail.Named named && isCalled(name, source, named))
+                ? find((source, type) -> type.detail() instanceof TypeDetail.Named own && isCalled(name, source, own))
                 : renamed;
         if (found.size() > 1) {
             throw new SqlException(
@@ -92,7 +95,15 @@ final class Databases {
         if (found.isEmpty()) {
             return name.resolve();
         }
+        if (found.getFirst().detail() instanceof TypeDetail.Enumeration labels
+                && named.stream().noneMatch(labels::isSameVersion)) {
+            named.add(labels);
+        }
         return name.array() ? found.getFirst().array() : found.getFirst();
+    }
+
+    List<TypeDetail.Enumeration> namedEnums() {
+        return List.copyOf(named);
     }
 
     private static boolean isCalled(TypeName name, String source, TypeDetail.Named type) {

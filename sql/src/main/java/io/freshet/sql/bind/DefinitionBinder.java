@@ -6,6 +6,7 @@ import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -146,7 +147,7 @@ final class DefinitionBinder {
         Plan plan = FailingConstants.checked(rel.toPlan(), catalog);
         long id = newId();
         ViewDef replaced = create.orReplace() ? relations.findView(name).orElse(null) : null;
-        return new ViewDef(
+        ViewDef view = new ViewDef(
                 id,
                 name.name(),
                 create.text(),
@@ -159,6 +160,8 @@ final class DefinitionBinder {
                 null,
                 context.environment.zone(),
                 context.environment.nowMicros() == 0 ? null : context.environment.nowMicros());
+        List<TypeDetail.Enumeration> named = context.databases.namedEnums();
+        return named.isEmpty() ? view : view.withMeanings(KnownEnums.withCasts(view.meanings(), named));
     }
 
     /** Each source is a schema already, and there are no others. */

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the views that another dialect planned, and those that use the whole rows of a table whose columns have changed. */
+/** Finds the views that another dialect planned, and those that use the whole rows of a table, or name an enum, that has changed. */
 public final class OutdatedViews {
     private OutdatedViews() {}
 
@@ -26,10 +26,11 @@ public final class OutdatedViews {
      */
     public static List<List<ViewDef>> in(Catalog catalog) {
         List<List<ViewDef>> sets = new ArrayList<>();
+        KnownEnums enums = new KnownEnums(catalog);
         catalog.views().stream()
                 .filter(view -> view.isOfThisDialect()
                         && view.failure() == null
-                        && new FollowedTables(catalog).usesAlteredRows(view.plan()))
+                        && (new FollowedTables(catalog).usesAlteredRows(view.plan()) || enums.hasChangedCast(view)))
                 .forEach(view -> sets.add(List.of(view)));
         sets.addAll(connect(
                 catalog.views().stream().filter(view -> !view.isOfThisDialect()).toList()));

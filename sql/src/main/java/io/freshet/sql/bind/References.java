@@ -2,15 +2,18 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
+import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,16 +36,6 @@ final class References {
         this.context = context;
         this.references = new ArrayList<>(references);
         this.replanned = replanned;
-    }
-
-    /** The enums as the query knew them. */
-    static List<TypeDetail.Enumeration> enumsIn(List<Reference> references) {
-        return references.stream()
-                .flatMap(reference -> reference.columns().stream())
-                .map(column -> column.type().scalar().detail())
-                .filter(TypeDetail.Enumeration.class::isInstance)
-                .map(TypeDetail.Enumeration.class::cast)
-                .toList();
     }
 
     /** With the identities that the names were last found to have. */
@@ -108,22 +101,33 @@ final class References {
     private Input under(Reference written, Input now, List<Integer> fields) {
         Namespace.Range range = now.names().ranges().getFirst();
         List<Field> known = new ArrayList<>();
+        Extension rows = new Extension(now.rel(), context.ids);
         for (Reference.Column column : written.columns()) {
             int field = fields.get(known.size());
+            String name = "column " + column.name() + " of " + written.schema() + "." + written.name();
             if (field < 0 && column.needed()) {
-                throw gone(
-                        SqlState.UNDEFINED_COLUMN,
-                        "column " + column.name() + " of " + written.schema() + "." + written.name());
+                throw gone(SqlState.UNDEFINED_COLUMN, name);
             }
             known.add(new Field(
                     column.name(),
                     field < 0
-                            ? Exprs.nullOf(column.type())
+                            ? standIn(written, column, name, rows)
                             : range.fields().get(field).value()));
         }
         context.rows.noteRelation(known, range.fields());
         return new Input(
-                now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+                rows.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+    }
+
+    /**
+     * For a column that is gone and was not needed. The query may still test a table's for NULL, if it could not be NULL. So this
+     * is never NULL either, and fails whatever takes its value.
+     */
+    private static Expr standIn(Reference written, Reference.Column column, String name, Extension rows) {
+        return written.schema().equals(Catalog.VIEW_SCHEMA)
+                ? Exprs.nullOf(column.type())
+                : rows.column(Resolver.raise(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, name + " has been dropped", column.type()));
     }
 
     /** The query's labels are those of the first version that it saw of the column's present enum. */

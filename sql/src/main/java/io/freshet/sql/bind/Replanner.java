@@ -36,6 +36,8 @@ import java.util.function.Predicate;
  * that only fails, with the same columns, and is tried again at the next change.
  */
 public final class Replanner {
+    private static final String FOR_POSTGRES = "can't follow a change in PostgreSQL";
+
     private final Catalog catalog;
     private final Predicate<ViewDef> isDue;
     private final String trouble;
@@ -64,10 +66,13 @@ public final class Replanner {
      */
     public static List<CatalogChange.Replanned> replan(Catalog catalog, String source, LongSupplier newIds) {
         FollowedTables tables = new FollowedTables(catalog);
-        Predicate<ViewDef> isStale =
-                view -> view.sources().contains(source) && (view.failure() != null || tables.isStale(view.plan()));
-        return new Replanner(catalog, isStale, "can't follow a change in PostgreSQL", _ -> {}, newIds)
-                .changesTo(catalog.views());
+        KnownEnums enums = new KnownEnums(catalog);
+        Predicate<ViewDef> isStale = view -> view.sources().contains(source)
+                && (view.failure() != null
+                        || tables.isStale(view.plan())
+                        || tables.hasOtherConventions(view)
+                        || enums.hasChangedCast(view));
+        return new Replanner(catalog, isStale, FOR_POSTGRES, _ -> {}, newIds).changesTo(catalog.views());
     }
 
     /**
@@ -83,6 +88,10 @@ public final class Replanner {
         ViewDef first = views.getFirst();
         if (!first.isOfThisDialect()) {
             return replanner.changesTo(views);
+        }
+        if (new KnownEnums(catalog).hasChangedCast(first)) {
+            Replanner forCasts = new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds);
+            return forCasts.nextOf(first).plan().equals(first.plan()) ? List.of() : forCasts.changesTo(catalog.views());
         }
         return replanner.withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
                 .toList();
@@ -160,9 +169,10 @@ public final class Replanner {
                 .at(Objects.requireNonNullElse(view.writtenAt(), 0L));
         List<ViewDef> bound = new ArrayList<>();
         List<SqlException> refusals = new ArrayList<>();
-        for (List<Reference> meanings : LostMeanings.readings(view)) {
+        for (List<Reference> reading : LostMeanings.readings(view)) {
             try {
-                Databases databases = new Databases(catalog, References.enumsIn(meanings));
+                List<Reference> meanings = new KnownEnums(catalog).withPresentIds(reading, view);
+                Databases databases = new Databases(catalog, KnownEnums.in(meanings));
                 bound.add(Context.bind(environment, List.of(), 0, databases, context -> bind(view, meanings, context)));
             } catch (SqlException e) {
                 refusals.add(e);
@@ -186,7 +196,7 @@ public final class Replanner {
                 view.sql());
         ViewDef bound = new DefinitionBinder(context).view(create);
         check.accept(bound);
-        return view.replanned(bound, references.current());
+        return view.replanned(bound, KnownEnums.withCasts(references.current(), context.databases.namedEnums()));
     }
 
     private static Query queryOf(ViewDef view) {

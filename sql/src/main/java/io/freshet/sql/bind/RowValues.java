@@ -1,13 +1,12 @@
 package io.freshet.sql.bind;
 
-import java.util.ArrayList;
-import io.freshet.expr.value.Range;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.function.AggregateParts;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.rel.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -51,11 +50,16 @@ final class RowValues {
         if (argument instanceof Expression.Row(List<Expression> fields) && !fields.isEmpty()) {
             List<Expr> values = new ArrayList<>();
             for (Expression field : fields) {
-                values.addAll(field instanceof Expression.Star(List<String> qualifier) && !qualifier.isEmpty()
-                        ? Field.values(scope.range(qualifier).fields())
-                        : List.of(context.resolver.settle(bind(field, form))));
+                values.addAll(
+                        field instanceof Expression.Star(List<String> qualifier) && !qualifier.isEmpty()
+                                ? Field.values(scope.range(qualifier).fields())
+                                : List.of(context.resolver.settle(bind(field, form))));
             }
-            return form.apply(Field.zip(IntStream.rangeClosed(1, values.size()).mapToObj(i -> "f" + i).toList(), values));
+            return form.apply(Field.zip(
+                    IntStream.rangeClosed(1, values.size())
+                            .mapToObj(i -> "f" + i)
+                            .toList(),
+                    values));
         }
         if (argument instanceof Expression.Call(Name name, List<Expression> values, Expression.CallOptions options)
                 && name.name().equals("array_agg")

@@ -1,0 +1,153 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail.Enumeration;
+import io.freshet.expr.TypeKind;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.rel.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The enums that a view's query knows. Those of its columns are in its references. One that it names in a cast gets a reference
+ * of its own, with two columns: the enum as the query was written for it, and as it was last planned for it.
+ */
+final class KnownEnums {
+    /** No source may have this name. */
+    private static final String OF_CASTS = "pg_type";
+
+    private final Catalog catalog;
+    private @Nullable List<Enumeration> present;
+
+    KnownEnums(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** The enums as the query knew them. */
+    static List<Enumeration> in(List<Reference> references) {
+        return enums(references.stream()
+                .flatMap(reference -> reference.columns().stream())
+                .map(Reference.Column::type));
+    }
+
+    /** The references, brought up to date with the enums that the query's casts have just been bound to. */
+    static List<Reference> withCasts(List<Reference> references, List<Enumeration> named) {
+        List<Reference> all = new ArrayList<>(references);
+        all.removeIf(KnownEnums::isOfCast);
+        for (Enumeration now : named) {
+            Enumeration written =
+                    in(references).stream().filter(now::isVersionOf).findFirst().orElse(now);
+            all.add(new Reference(OF_CASTS, written.name(), 0, Lists.map(List.of(written, now), KnownEnums::column)));
+        }
+        return all;
+    }
+
+    /** Whether an enum that the view names in a cast has changed since it was planned. */
+    boolean hasChangedCast(ViewDef view) {
+        return view.references() != null
+                && view.meanings().stream()
+                        .filter(KnownEnums::isOfCast)
+                        .map(cast -> in(List.of(cast)).getLast())
+                        .anyMatch(last -> counterpart(last, near(view.sources()))
+                                .filter(now -> !now.isSameVersion(last))
+                                .isPresent());
+    }
+
+    /** After a RESYNC, or once a type has been made again, labels have other ids. They are then found by their last known names. */
+    List<Reference> withPresentIds(List<Reference> references, ViewDef view) {
+        return Lists.map(references, reference -> {
+            if (in(List.of(reference)).isEmpty()) {
+                return reference;
+            }
+            List<Enumeration> planned = isOfCast(reference)
+                    ? in(List.of(reference)).reversed()
+                    : scanned(view.plan(), reference.relation());
+            List<Enumeration> now =
+                    near(catalog.sources().contains(reference.schema()) ? List.of(reference.schema()) : view.sources());
+            return new Reference(
+                    reference.schema(),
+                    reference.name(),
+                    reference.relation(),
+                    Lists.map(reference.columns(), column -> withPresentIds(column, planned, now)));
+        });
+    }
+
+    private static Reference.Column withPresentIds(
+            Reference.Column column, List<Enumeration> planned, List<Enumeration> present) {
+        if (!(column.type().scalar().detail() instanceof Enumeration written)) {
+            return column;
+        }
+        Enumeration last = counterpart(written, planned).orElse(written);
+        Enumeration now = counterpart(last, present).orElse(written);
+        if (now.isVersionOf(written)) {
+            return column;
+        }
+        List<String> labels = new ArrayList<>();
+        List<Long> ids = new ArrayList<>();
+        for (String label : written.labels()) {
+            int place = now.labels().indexOf(last.labelIn(now, written.labelIn(last, label)));
+            if (place >= 0) {
+                labels.add(label);
+                ids.add(now.ids().get(place));
+            }
+        }
+        Enumeration carried = new Enumeration(written.schema(), written.name(), labels, ids);
+        return new Reference.Column(column.name(), column.id(), column.type().withDetail(carried), column.needed());
+    }
+
+    /** A version of the same enum, or else one of the same name. */
+    private static Optional<Enumeration> counterpart(Enumeration known, List<Enumeration> among) {
+        return among.stream()
+                .filter(known::isVersionOf)
+                .findFirst()
+                .or(() -> among.stream()
+                        .filter(other -> other.schema().equals(known.schema())
+                                && other.name().equals(known.name()))
+                        .findFirst());
+    }
+
+    /** The present enums, with those of these sources first. */
+    private List<Enumeration> near(List<String> sources) {
+        present = present != null ? present : ofSources(Lists.map(List.copyOf(catalog.followed()), SourceDef::name));
+        return Lists.concat(ofSources(sources), present);
+    }
+
+    private List<Enumeration> ofSources(List<String> sources) {
+        return enums(sources.stream()
+                .filter(source -> catalog.followed(source).isPresent())
+                .flatMap(source -> catalog.tablesOf(source).stream())
+                .flatMap(table -> table.visibleColumns().stream())
+                .map(ColumnDef::type));
+    }
+
+    private static List<Enumeration> scanned(Plan plan, long relation) {
+        return enums(Stream.<Plan>concat(
+                        plan.find(Plan.TableScan.class).stream()
+                                .filter(scan -> scan.table().relation() == relation),
+                        plan.find(Plan.ViewScan.class).stream().filter(scan -> scan.relation() == relation))
+                .flatMap(scan -> scan.types().stream()));
+    }
+
+    private static List<Enumeration> enums(Stream<SqlType> types) {
+        return types.map(type -> type.scalar().detail())
+                .filter(Enumeration.class::isInstance)
+                .map(Enumeration.class::cast)
+                .toList();
+    }
+
+    private static boolean isOfCast(Reference reference) {
+        return reference.schema().equals(OF_CASTS);
+    }
+
+    private static Reference.Column column(Enumeration version) {
+        return new Reference.Column("", 0, SqlType.of(TypeKind.ENUM).withDetail(version), true);
+    }
+}

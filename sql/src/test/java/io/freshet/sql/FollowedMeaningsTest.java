@@ -1,0 +1,129 @@
+package io.freshet.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.expr.Collation;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.locale.Collations;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.bind.OutdatedViews;
+import io.freshet.sql.bind.Replanner;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view means what it meant while its database's enums and conventions change. */
+class FollowedMeaningsTest {
+    private static final List<String> LABELS = List.of("new", "paid");
+
+    private final AtomicLong ids = new AtomicLong(100);
+    private Catalog catalog = Catalog.empty(List.of("s"))
+            .apply(new CatalogChange.CreateSource(new SourceDef(1, "shop", List.of(), "p", 0, 0)));
+
+    @BeforeEach
+    void followATable() {
+        follow(LABELS, 1, null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT k FROM shop.orders WHERE state = '%s'", "SELECT k, '%s'::state::text FROM shop.orders"})
+    void aLabelIsFollowedThroughRenamingsAndNewIds(String query) {
+        create("v", query.formatted("paid"));
+
+        follow(List.of("paid", "settled"), 1, null);
+        follow(List.of("paid", "settled"), 11, null);
+        follow(List.of("paid", "done"), 11, null);
+
+        assertThat(planOf("v")).isEqualTo(bind("w", query.formatted("done")).plan());
+    }
+
+    @Test
+    void aViewThatOnlyNamesAnEnumGetsItsNewLabel() {
+        String query = "SELECT k, cardinality(enum_range(NULL::state)) FROM shop.orders";
+        create("v", query);
+        create("apart", "SELECT cardinality(enum_range(NULL::state))");
+
+        follow(List.of("new", "paid", "lost"), 1, null);
+
+        assertThat(planOf("v")).isEqualTo(bind("w", query).plan());
+        assertThat(OutdatedViews.in(catalog))
+                .singleElement()
+                .satisfies(apart -> assertThat(Replanner.renew(catalog, apart, _ -> {}, ids::incrementAndGet))
+                        .singleElement()
+                        .satisfies(renewed -> assertThat(renewed.view().plan())
+                                .isEqualTo(bind("w", "SELECT 3").plan())));
+    }
+
+    @Test
+    void viewsAtAnyDepthTakeTheDatabasesNewCollation() {
+        create("keys", "SELECT k FROM shop.orders");
+        create("v", "SELECT min(k::text) FROM keys");
+        Collation english = Collations.named("en-x-icu").orElseThrow();
+
+        follow(LABELS, 1, english);
+
+        assertThat(planOf("v").types().getFirst().collation()).isEqualTo(english);
+    }
+
+    /** Changes the source's one table, and switches the views that this plans again. */
+    private void follow(List<String> labels, long firstId, @Nullable Collation collation) {
+        SqlType state = SqlType.of(TypeKind.ENUM)
+                .withDetail(new TypeDetail.Enumeration(
+                        "public",
+                        "state",
+                        labels,
+                        LongStream.range(firstId, firstId + labels.size())
+                                .boxed()
+                                .toList()));
+        List<TableDef> tables = List.of(new TableDef(
+                        10,
+                        "shop",
+                        "orders",
+                        List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("state", state)),
+                        List.of(0))
+                .with(new Upstream(10, List.of(1L, 2L), 0, firstId, false, Upstream.Heirs.NONE, collation, null)));
+        List<CatalogChange.Replanned> views =
+                Replanner.replan(catalog.withTables("shop", tables), "shop", ids::incrementAndGet);
+        catalog = catalog.apply(new CatalogChange.FollowTables(1, ids.incrementAndGet(), tables, views));
+        catalog = catalog.apply(new CatalogChange.SwitchViews(
+                ids.incrementAndGet(),
+                catalog.replacements().drafts().stream().collect(Collectors.toMap(ViewDef::id, _ -> Frontier.EMPTY))));
+    }
+
+    private Plan planOf(String view) {
+        return catalog.view(view).orElseThrow().plan();
+    }
+
+    private void create(String name, String query) {
+        catalog = catalog.apply(new CatalogChange.CreateView(bind(name, query)));
+    }
+
+    private ViewDef bind(String name, String query) {
+        Parsed parsed =
+                Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query).getFirst();
+        Bound bound = Sql.bind(parsed, new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet), List.of())
+                .statement();
+        return ((CatalogChange.CreateView) ((Bound.Define) bound).changes().getFirst()).view();
+    }
+}
