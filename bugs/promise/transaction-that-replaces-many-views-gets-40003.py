@@ -20,9 +20,13 @@ db.execute("CREATE TABLE a.t (id int PRIMARY KEY)")
 def state(views, version):
     db.execute("BEGIN")
     for n in range(views):
-        db.execute(f"CREATE OR REPLACE MATERIALIZED VIEW v{n} AS SELECT count(*) + {0 if n else version} AS n FROM a.t WHERE id = {n}")
+        db.execute(
+            f"CREATE OR REPLACE MATERIALIZED VIEW v{n} AS SELECT count(*) + {0 if n else version} AS n FROM a.t WHERE id = {n}"
+        )
     answer = attempt(db, "COMMIT")
-    print(f"{views} views: COMMIT got {answer or 'through'}; v0 gives {attempt(db, 'SELECT * FROM v0')} in version {version}")
+    print(
+        f"{views} views: COMMIT got {answer or 'through'}; v0 gives {attempt(db, 'SELECT * FROM v0')} in version {version}"
+    )
     return answer
 
 

@@ -46,4 +46,7 @@ def read():
 first = read()
 up.execute("ALTER TYPE state ADD VALUE 'lost'")
 second = read()
-verdict(first == second == [(2, "paid")], f"the view of paid orders has {first} after RESYNC, and {second} after the new label")
+verdict(
+    first == second == [(2, "paid")],
+    f"the view of paid orders has {first} after RESYNC, and {second} after the new label",
+)

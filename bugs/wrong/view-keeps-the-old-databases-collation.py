@@ -36,4 +36,7 @@ db.execute("ALTER SOURCE shop RESYNC")
 position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
 db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
 got, expected = attempt(db, "SELECT * FROM v"), attempt(up, f"SELECT {first} FROM orders")
-verdict(got == expected, f"the view has {got}, its query on Freshet {attempt(db, f'SELECT {first} FROM shop.orders')}, and PostgreSQL {expected}")
+verdict(
+    got == expected,
+    f"the view has {got}, its query on Freshet {attempt(db, f'SELECT {first} FROM shop.orders')}, and PostgreSQL {expected}",
+)

@@ -34,3 +34,5 @@ SELECT last_value(a) OVER (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING E
 SELECT json_array(1, 2)
 SELECT current_time
 SELECT * FROM jsonb_to_recordset('[]') AS r (a integer[])
+SELECT ROW(a) IS DISTINCT FROM NULL FROM s.t
+UPDATE s.t SET a = 1 RETURNING old.a

@@ -180,3 +180,6 @@ SELECT int8(i) + 1 FROM generate_series(1, 2) i GROUP BY i::bigint ORDER BY 1
 
 -- A star within a row stands for its columns
 SELECT row_to_json(ROW(t.*))::text, to_jsonb((t.*, 5)), to_jsonb(ROW(t)) FROM (VALUES (1, 'a')) t (id, v)
+
+-- A set-returning function gives its rows though nothing takes its values
+SELECT pg_typeof(generate_series(1, 2))::text

@@ -90,6 +90,12 @@ SELECT max(value)::int FROM orders.refs GROUP BY id ORDER BY id LIMIT 2
 SELECT * FROM (SELECT count(*) FROM orders.refs GROUP BY value::int) q WHERE 1 = 0
 VIEW WITH r AS (SELECT value FROM orders.refs e JOIN orders.field_kinds k ON k.id = e.field WHERE kind = 'member') SELECT name, (SELECT count(*) FROM r) FROM orders.members m JOIN r ON m.id = r.value::int
 
+-- A whole row keeps the columns that a grouping set leaves out
+VIEW SELECT to_json(r)::text, field FROM orders.refs r GROUP BY id, ROLLUP (field)
+
+-- Rows of VALUES are written in their order, with subqueries or without
+INSERT INTO orders.refs VALUES (3, (SELECT 2)), (3, (SELECT 1)), (3, 0) ON CONFLICT DO NOTHING RETURNING field
+
 -- A prepared statement's literals stay as they were read
 SET TIME ZONE 'America/New_York'
 PREPARE new_year AS SELECT (timestamptz '2030-01-01')::text, date '2030-01-01'::timestamptz::text

@@ -67,6 +67,7 @@ class ServerCollationsTest {
                         "provider = icu, locale = 'en-US'",
                         "provider = icu, locale = 'de-u-co-phonebk-kn'",
                         "provider = icu, locale = 'tr'",
+                        "provider = icu, locale = 'en-u-kr-latn-digit'",
                         "provider = icu, locale = 'und', rules = '&a < z'",
                         "provider = icu, locale = 'und-u-ks-level2', deterministic = false",
                         "provider = icu, locale = 'und-u-ka-shifted-ks-level1', deterministic = false"));

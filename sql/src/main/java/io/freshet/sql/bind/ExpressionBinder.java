@@ -72,8 +72,7 @@ final class ExpressionBinder {
             case Expression.Not not -> new Expr.Not(condition(not.operand(), "NOT"));
             case Expression.IsNull(Expression operand, boolean negated) -> comparisons.isNull(row(operand), negated);
             case Expression.IsTruth test -> isTruth(test);
-            case Expression.IsDistinct(Expression left, Expression right) ->
-                comparisons.isDistinct(row(left), row(right));
+            case Expression.IsDistinct(Expression left, Expression right) -> isDistinct(left, right);
             case Expression.Between between -> between(between);
             case Expression.InList in -> comparisons.in(row(in.operand()), Lists.map(in.items(), this::row));
             case Expression.QuantifiedArray q ->
@@ -252,6 +251,14 @@ final class ExpressionBinder {
                     row(first), operator.symbol(), subqueries().row(query));
         }
         return comparisons.compare(row(first), operator.symbol(), row(second));
+    }
+
+    /** A row is never NULL itself, even if its only field is. */
+    private Expr isDistinct(Expression left, Expression right) {
+        if ((left instanceof Expression.Row) != (right instanceof Expression.Row)) {
+            throw SqlException.unsupported("a row as a value");
+        }
+        return comparisons.isDistinct(row(left), row(right));
     }
 
     private Expr isTruth(Expression.IsTruth test) {

@@ -122,6 +122,10 @@ final class Grouping {
         if (marked instanceof Column column) {
             return column(column);
         }
+        if (sets.size() > 1 && context.rows.isWhole(plain) && isDetermined(plain)) {
+            // The row keeps even those of its columns that a set leaves out.
+            return addToEverySet(plain);
+        }
         UnaryOperator<Expr> inside = part -> part.mapChildren(
                 child -> Unwritten.bare(child) instanceof Expr.Literal ? child : withKeys(child, lenient));
         return Unwritten.isMarked(marked) ? marked.mapChildren(inside) : inside.apply(marked);
@@ -186,18 +190,26 @@ final class Grouping {
         if (!level.isInput(column) || keys.containsKey(column)) {
             return;
         }
-        boolean determined = names.ranges().stream()
-                .anyMatch(range -> !range.key().isEmpty()
-                        && sets.stream().allMatch(set -> set.containsAll(range.key()))
-                        && Field.values(range.fields()).contains(column));
-        if (!determined) {
+        if (!isDetermined(column)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR,
                     "column \"" + names.describe(column)
                             + "\" must appear in the GROUP BY clause or be used in an aggregate function");
         }
-        keys.put(column, column);
-        sets.forEach(set -> set.add(column));
+        addToEverySet(column);
+    }
+
+    /** Whether it reads only one table, whose whole primary key is in every set. */
+    private boolean isDetermined(Expr value) {
+        return names.ranges().stream()
+                .anyMatch(range -> !range.key().isEmpty()
+                        && sets.stream().allMatch(set -> set.containsAll(range.key()))
+                        && Exprs.readsOnly(value, ColumnIds.usedBy(Field.values(range.fields()))::get));
+    }
+
+    private Column addToEverySet(Expr key) {
+        sets.forEach(set -> set.add(key));
+        return keys.computeIfAbsent(key, this::columnFor);
     }
 
     /** The groups of the input: a column for each key, aggregate and call of GROUPING. */

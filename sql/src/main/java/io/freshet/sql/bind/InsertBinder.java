@@ -53,8 +53,8 @@ final class InsertBinder {
         List<List<Expr>> rows = rows(values.rows());
         int width = values.rows().getFirst().size();
         if (rows.stream().flatMap(List::stream).anyMatch(context.subqueries::occurIn)) {
-            Rel rel = new QueryBinder(context).rows(rows, table.types());
-            return finish(Selection.of(rel, List.of()), List.of(List.copyOf(rel.columns())), width);
+            Selection written = new QueryBinder(context).inOrder(rows, table.types());
+            return finish(written, List.of(written.values()), width);
         }
         if (insert.onConflict() == null && insert.returning().isEmpty()) {
             return new Bound.Modify(List.of(new Write.Insert(table, rows, targets.subList(0, width))), List.of());

@@ -115,7 +115,12 @@ final class QueryBinder {
             throw Parser.tooManyColumns("VALUES");
         }
         List<SqlType> types = commonTypes("VALUES", written);
-        List<List<Expr>> rows = Lists.map(written, row -> cast(row, types));
+        return inOrder(Lists.map(written, row -> cast(row, types)), types);
+    }
+
+    /** These rows, in the order in which they are written. */
+    Selection inOrder(List<List<Expr>> rows, List<SqlType> types) {
+        int width = types.size();
         Rel rel = rows.size() == 1
                 ? rows(rows, types)
                 : rows(

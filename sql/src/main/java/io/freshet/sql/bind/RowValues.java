@@ -78,7 +78,8 @@ final class RowValues {
         }
         return context.rows
                 .scalar(range)
-                .orElseGet(() -> context.rows.unlessPadded(range.fields(), form.apply(context.rows.fieldsOf(range))));
+                .orElseGet(() -> context.rows.unlessPadded(
+                        range.fields(), context.rows.noteWhole(form.apply(context.rows.fieldsOf(range)))));
     }
 
     private Namespace.@Nullable Range range(Expression value) {

@@ -65,6 +65,11 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
 
     Namespace.Range range(List<String> qualifier) {
         Namespace.Range range = findRange(qualifier);
+        if (range == null
+                && level.clause() == Clause.RETURNING
+                && qualifier.getLast().matches("old|new")) {
+            throw SqlException.unsupported("OLD or NEW in RETURNING");
+        }
         if (range == null) {
             throw new SqlException(
                     SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");

@@ -57,6 +57,8 @@ final class SelectBinder {
         level.windows.define(select.windows());
         ExpressionBinder expressions = new ExpressionBinder(context, scope);
         OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
+        // These multiply the rows even if no result takes their values, as pg_typeof does not.
+        List<Expr> listedSets = level.sets.columns();
         rel = context.subqueries.filter(rel, expressions.condition(select.where(), Clause.WHERE));
         Expr having = expressions.condition(select.having(), Clause.HAVING);
         Query.GroupBy groupBy = select.groupBy();
@@ -80,7 +82,8 @@ final class SelectBinder {
 
         List<Expr> results =
                 Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
-        Map<Expr, Column> sets = level.sets.take(context.subqueries.needs(results, Rel.UNIT), context);
+        Map<Expr, Column> sets =
+                level.sets.take(context.subqueries.needs(Lists.concat(results, listedSets), Rel.UNIT), context);
         List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
 
         if (grouping != null) {

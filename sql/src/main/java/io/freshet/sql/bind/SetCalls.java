@@ -27,6 +27,11 @@ final class SetCalls {
         return elements.computeIfAbsent(array, _ -> ids.fresh(array.type().elementType()));
     }
 
+    /** The columns of all the calls so far. */
+    List<Expr> columns() {
+        return List.copyOf(elements.values());
+    }
+
     /** The value, if it holds no set-returning function. */
     Expr refuse(Expr value, String construct) {
         if (!elements.isEmpty()) {

@@ -32,9 +32,21 @@ final class WholeRows {
     /** The fields of each row that has been made JSON. */
     private final Map<Expr, List<Expr>> jsonRows = new HashMap<>();
 
+    private final Set<Expr> whole = new HashSet<>();
+
     Expr noteJson(Expr row, List<Field> fields) {
         jsonRows.put(row, Field.values(fields));
         return row;
+    }
+
+    Expr noteWhole(Expr row) {
+        whole.add(row);
+        return row;
+    }
+
+    /** Whether a value was made of a FROM item's row, rather than of fields that are written out. */
+    boolean isWhole(Expr value) {
+        return whole.contains(value);
     }
 
     /** The values that decide, one after another, how a value compares: a row's fields, or else itself. */
