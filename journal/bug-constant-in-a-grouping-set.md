@@ -10,5 +10,5 @@ binder makes up are noted (`Unwritten`), and match no key.
 
 **Test.** Lines of `answers.sql`.
 
-**Cost.** None. PostgreSQL also matches after its own rewriting, such as `NOT id >= 2` with the key `id < 2`, and Freshet does
-not.
+**Cost.** None. PostgreSQL also matches after its own rewriting, such as `NOT id >= 2` with the key `id < 2`, which was
+[added later](bug-negation-in-a-grouping-set.md).

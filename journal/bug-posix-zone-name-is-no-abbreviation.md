@@ -1,9 +1,12 @@
-# A POSIX zone's name is no abbreviation (open)
+# A POSIX zone's name was no abbreviation
 
-**How it shows.** Under the zone `FOO-3`, a time that ends in `FOO` gives `22007`.
+**How it showed.** Under the zone `FOO-3`, a time that ends in `FOO` gave `22007`. It was on the list of open bugs. The developer found that it was also a wrong answer:
+under `EST-3`, a time in `EST` was eight hours off.
 
-**Cause.** Only a region's abbreviations are looked up.
+**Cause.** Only a region's abbreviations were looked up. Parsers had the zone's offset, and not its name.
 
-**Tried.** Nothing yet.
+**Fix.** They get the name.
 
-**Test.** `bugs/sql/posix-zone-name-is-no-abbreviation.sql`, expected to fail.
+**Test.** A line of `sessions.sql`, which failed before.
+
+**Cost.** None was measured. A `timestamp`, `date` or `time` ignores any zone in its text, and still gives `22007` for a word that only the session's zone has.

@@ -1,9 +1,12 @@
-# A prepared literal is read in a later zone (open)
+# A prepared literal was read in a later zone
 
-**How it shows.** After `PREPARE` and `SET TIME ZONE`, a `timestamptz` literal with no offset has another value.
+**How it showed.** After `PREPARE` and `SET TIME ZONE`, a `timestamptz` literal with no offset had another value. It was on the list of open bugs.
 
 **Cause.** A statement is planned again from its text for each zone.
 
-**Tried.** Nothing yet.
+**Fix.** Binding has two zones: one for literals, which is that of the Parse or `PREPARE`, and one for casts and functions. The statements of a
+script, and DDL, read their literals when they run.
 
-**Test.** `bugs/sql/prepared-literal-is-read-in-a-later-zone.sql`, expected to fail.
+**Test.** Lines of `sessions.sql`, which failed before.
+
+**Cost.** None was measured.

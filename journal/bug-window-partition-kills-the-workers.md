@@ -8,6 +8,7 @@ rows, and those of a renumbered top-k, were counted nowhere.
 
 **Fix.** `WorkingMemory` counts the copies as state, and passes a checkpoint for every megabyte of copies or results.
 
-**Test.** `WindowMemoryTest`.
+**Test.** `WindowMemoryTest`. Its case for a top-k was added later, and fails when that accounting is taken out. A first attempt, a one-off query
+over the limit, passed without it.
 
 **Cost.** A partition that used to fit only because it wasn't counted now gets `54000`, as does one of over 2 GB.

@@ -1,9 +1,12 @@
-# A `WITH` query that is used twice is no fence (open)
+# A `WITH` query that is used twice was no fence
 
-**How it shows.** A row that it would have kept out fails the query around it.
+**How it showed.** A row that it would have kept out failed the query around it. It was on the list of open bugs.
 
-**Cause.** PostgreSQL materializes such a query by default. Freshet does so only with `MATERIALIZED`.
+**Cause.** PostgreSQL materializes such a query by default. Freshet did so only with `MATERIALIZED`.
 
-**Tried.** Nothing yet.
+**Fix.** A statement that turns out to read one twice is bound again, with a fence, unless it says `NOT MATERIALIZED`. Only a filter or an inner join
+gets the fence, since nothing else is mixed with a reader's joins. A bound on a rank and the conditions that can't fail still pass through it.
 
-**Test.** `bugs/sql/with-query-used-twice-is-no-fence.sql`, expected to fail.
+**Test.** A line of `sessions.sql`, once and as a view. Both failed before.
+
+**Cost.** Such a statement is bound twice, and the query's joins are made before its readers'.

@@ -60,3 +60,4 @@ The gateway compares the strings each time. Making each row's key once would be 
 Two queries once differed from PostgreSQL under an ICU collation that reorders digits. On 300 random short strings under
 `en-u-kr-latn-digit`, Freshet's `ORDER BY` was PostgreSQL's, and `<` differed for thousands of pairs. PostgreSQL 18.6 contradicts itself there:
 in 19 places of its own sorted result, its `<` says that a string is less than the one before it. Nothing was changed.
+`ServerCollationsTest` holds that collation to the server's `ORDER BY`.
