@@ -5,8 +5,6 @@ docs/limits.md has no such limit. 40003 is for an outcome that is unknown. A scr
 Steps: one transaction with CREATE OR REPLACE for 300 views, of which one has a new query. No fault.
 Expected: COMMIT succeeds.
 Got: 40003 "it is no longer known whether v1 was replaced". Running it again gives the same, so the script can never succeed.
-Cause: plan/Replacements.java keeps 256 endings (KEPT_ENDINGS), and gateway/transaction/ReplacedViews.java, requireSwitched(), needs one for each request.
-Repeats: 3 of 3, at a71dde28.
 Control: the same with 200 views.
 """
 

@@ -4,10 +4,6 @@ Promise: P50 (DDL that was answered takes effect) and P21 (DDL commits or rolls 
 Steps: BEGIN; ALTER TABLE t ADD COLUMN y int. Meanwhile another session adds a column x of any name and type, and drops it again. COMMIT.
 Expected: y exists, or the COMMIT gets 40001, as it does when the other session only adds x.
 Got: COMMIT succeeds, and SELECT y gives 42703. The transaction's other DDL stands. No fault is needed.
-Cause: plan/CatalogEdit.java, alter(), skips a change as "made already" if current.descendsFrom(table), and TableDef.descendsFrom()
-doesn't compare a place that has been dropped, so x's dead place passes for y. For the same reason two sessions that add the same
-column both succeed, where PostgreSQL gives the second 42701.
-Repeats: 3 of 3, at a71dde28.
 Control: with no other session y exists, and if x is only added the COMMIT gets 40001.
 """
 

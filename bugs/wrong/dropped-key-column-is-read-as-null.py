@@ -3,9 +3,7 @@
 Promise: P69 (right, or fails with 55000); docs/postgres.md: a view "can't be planned, as when a column that it needs is gone".
 Steps: a view is SELECT a FROM t WHERE id IS NOT NULL. The table gets another primary key, and id is dropped.
 Expected: 55000, or the same two rows. Got: no rows.
-Cause: the test is folded away for a key column, so plan/Reference.java (of) records id as not needed, and sql/bind/References.java (under)
-  binds the dropped column as NULL when the text is planned again.
-Repeated: 3 of 3 at a71dde28. Control (CONTROL=1: the test is on b, which is no key, and b is dropped too): 55000.
+Control (CONTROL=1: the test is on b, which is no key, and b is dropped too): 55000.
 """
 
 import os

@@ -4,9 +4,7 @@ Promise: P66/P10/P69; docs/postgres.md: "A view means what it meant"; RESYNC "ta
 Steps: follow a database with an enum, and make a view of the 'paid' orders. Dump it and restore it into a new cluster, where the labels get
   slightly different OIDs. ALTER SOURCE SET and RESYNC. Later the enum gains a label, so the view is planned again.
 Expected: the paid orders. Got: the orders of another label, with no error.
-Cause: expr/TypeDetail.java:32-39 (isVersionOf, labelIn) and resolve/Conventions.java:46 take a label's OID for its identity across clusters.
-  The view's references keep the old server's OIDs through RESYNC (tables' identities mix `resyncs` in; labels' don't).
-Repeated: 3 of 3 at a71dde28. Control (CONTROL=1: the new cluster's OIDs are far from the old ones): right.
+Control (CONTROL=1: the new cluster's OIDs are far from the old ones): right.
 """
 
 import os

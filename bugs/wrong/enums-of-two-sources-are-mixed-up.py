@@ -4,9 +4,7 @@ Promise: P69 (after any upstream DDL a view is right or fails), P66/P10; docs/po
 Steps: no fault. Two clusters (regions) have the same schema; one has two more roles, so its OIDs are two higher. A view is the UNION ALL of
   each one's 'paid' orders. A varchar column that it reads is widened in one of them.
 Expected: the same rows. Got: one region's branch now gives the orders of another label, with no error.
-Cause: expr/resolve/Conventions.java:46 takes the first enum of the view's references that shares any label OID with the literal's type
-  (TypeDetail.java:32, isVersionOf), whichever source it is from, and "renames" the label by that OID.
-Repeated: 3 of 3 at a71dde28. Control (CONTROL=1: the clusters' OIDs are far apart): right.
+Control (CONTROL=1: the clusters' OIDs are far apart): right.
 """
 
 import os

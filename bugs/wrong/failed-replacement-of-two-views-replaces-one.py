@@ -5,9 +5,6 @@ docs/changing-views.md: "Replacements in one transaction switch together", and o
 Steps: one transaction replaces views x and y. While they fill, another session replaces x again (or drops it). No fault.
 Expected: the transaction gets 55000, and y keeps its old definition.
 Got: it gets 55000, and y has the new definition, for good. Half of a failed transaction stands.
-Cause: plan/Replacements.java, request() and dropped(), end only the request for that one relation. The others of its batch stay
-and switch. gateway/transaction/ReplacedViews.java, requireSwitched(), then reports the one error as if nothing had happened.
-Repeats: 4 of 4, at a71dde28.
 Control: with no second session, COMMIT succeeds and both views switch.
 """
 

@@ -9,11 +9,7 @@ needs no setting.)
 Expected: the same rows as before.
 Got: `amount` holds the taxes and `tax` the amounts, a sum is of another column (6 for 60), a count is 3 for 2, all at fresh frontiers and with
 nothing in waiting_for. A plain SELECT * over an input that gained a column in the middle fails with 55000.
-Cause: 0.1.0 stored no `references`, and its Rebinding left Project(scan of the NEW columns) in the dependent's plan. ViewDef.meanings()
-(plan/.../ViewDef.java:130) takes Reference.of(plan) as if the binder had made that plan, so Replanner.bind expands * to the input's
-present columns and then names them by place. If the controller's log is still replayed from before the replacement, the new code
-computes references, which hides it.
-Repeated: every run. Control: CONTROL=1 makes the replacements keep their columns, and passes.
+Control: CONTROL=1 makes the replacements keep their columns, and passes.
 
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.1.0. Without it, one is made.
 """

@@ -3,9 +3,7 @@
 Promise: P66/P10, P73; docs/collations.md: such text has the followed database's default, "so it gives what it gives upstream".
 Steps: a view has min(doc ->> 'name') of a json column. The database is dumped from a C cluster into an ICU one. ALTER SOURCE SET, RESYNC.
 Expected: 'a', as PostgreSQL and the same one-off SELECT on Freshet give. Got: 'B', for good.
-Cause: plan/FollowedTables.java isStale compares only the used columns' types, not Upstream.collation (nor, by the code, its encoding).
-  The same kind as wrong-view-that-names-an-enum-keeps-its-old-labels.py.
-Repeated: 3 of 3 at a71dde28. Control (CONTROL=1: the view reads a text column, so it is planned again): right.
+Control (CONTROL=1: the view reads a text column, so it is planned again): right.
 """
 
 import os

@@ -4,8 +4,7 @@ Promise: P69, P66/P10; docs/postgres.md: "an enum gains a label: follows, and pl
 Steps: no fault. A view counts events for each label of enum_range(NULL::state); the events hold the label as text. The enum gains a label.
 Expected: a row for the new label, as PostgreSQL's view and the same one-off SELECT on Freshet give. Got: none, ever. Also seen: a view with
   `text_column::state` fails with 22P02 for the new label, and 'ok'::mood keeps its old name after RENAME VALUE.
-Cause: plan/FollowedTables.java isStale(Plan) looks only at the types of the scanned columns that the plan uses, not at types in its expressions.
-Repeated: 3 of 3 at a71dde28. Control (CONTROL=1: the view joins a column of the enum's type): right.
+Control (CONTROL=1: the view joins a column of the enum's type): right.
 """
 
 import os
