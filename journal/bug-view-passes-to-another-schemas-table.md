@@ -11,4 +11,6 @@ That alone would not do, since a tenant may be the only one for a while.
 
 **Cost.** One more stored field. A table in `public` is called `public_name` if a view still waits for one of that name in another schema.
 
-**Left, by reading.** A restored cluster has no ledger, so its first snapshot gives a plain name that the backup has to any table of that name.
+A restored cluster has no ledger, so by reading the same could happen there. The catalog now has each table's name on the server too, and `noTwoTablesOrColumnsGetOneIdentity` checks that.
+
+**Left, by reading.** A backup of an earlier release has no such names, and no backup has those of tables that were already gone. A restore gives those to any table that is alone in having that name, or that came first.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding its database's, or null for UTF-8
  * @param guardsWholeRows whether its columns may change only together with the views of its whole rows. Earlier releases
  *     did not ask that, and their changes to the catalog may be replayed.
+ * @param sqlName the original's, with its schema. Earlier releases didn't keep it.
  */
 public record Upstream(
         long relation,
@@ -27,7 +28,8 @@ public record Upstream(
         Heirs heirs,
         @Nullable Collation collation,
         @Nullable String encoding,
-        @Nullable Boolean guardsWholeRows) {
+        @Nullable Boolean guardsWholeRows,
+        @Nullable String sqlName) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -55,7 +57,7 @@ public record Upstream(
             Heirs heirs,
             @Nullable Collation collation,
             @Nullable String encoding) {
-        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true);
+        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null);
     }
 
     /** The first position at which the table may be read. */
@@ -65,11 +67,25 @@ public record Upstream(
 
     public Upstream copied(long position) {
         return new Upstream(
-                relation, columnIds, retypes, position, replaces, heirs, collation, encoding, guardsWholeRows);
+                relation, columnIds, retypes, position, replaces, heirs, collation, encoding, guardsWholeRows, sqlName);
     }
 
     public Upstream with(Heirs others) {
         return new Upstream(
-                relation, columnIds, retypes, copiedAt, replaces, others, collation, encoding, guardsWholeRows);
+                relation,
+                columnIds,
+                retypes,
+                copiedAt,
+                replaces,
+                others,
+                collation,
+                encoding,
+                guardsWholeRows,
+                sqlName);
+    }
+
+    public Upstream called(String name) {
+        return new Upstream(
+                relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, guardsWholeRows, name);
     }
 }

@@ -63,7 +63,8 @@ class PostgresEvidenceTest {
                         "namesakes",
                         servers,
                         "CREATE TABLE t (id int PRIMARY KEY, s varchar(5)); INSERT INTO t VALUES (1, 'old')",
-                        "CREATE TABLE c (id int PRIMARY KEY, s varchar(5), x int); INSERT INTO c VALUES (1, 'a', 1)")) {
+                        "CREATE TABLE c (id int PRIMARY KEY, s varchar(5), x int); INSERT INTO c VALUES (1, 'a', 1)",
+                        "CREATE SCHEMA acme CREATE TABLE o (id int PRIMARY KEY)")) {
             // The first snapshot waits for the standby, and matches what CREATE SOURCE has found.
             servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
             source.write("INSERT INTO t VALUES (0, 'old')");
@@ -72,7 +73,8 @@ class PostgresEvidenceTest {
             source.write(
                     "ALTER TABLE t RENAME TO t_old; CREATE TABLE t (id int PRIMARY KEY, s varchar(5))",
                     "INSERT INTO t VALUES (2, 'new')",
-                    "ALTER TABLE c RENAME x TO x_old; ALTER TABLE c ADD x int DEFAULT 2");
+                    "ALTER TABLE c RENAME x TO x_old; ALTER TABLE c ADD x int DEFAULT 2",
+                    "DROP SCHEMA acme CASCADE; CREATE SCHEMA bolt CREATE TABLE o (id int PRIMARY KEY)");
             servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");
             source.awaitStandby();
             servers.heal();
@@ -81,6 +83,7 @@ class PostgresEvidenceTest {
             source.createView("namesakes_v", both);
             source.write("ALTER TABLE t ALTER s TYPE varchar(9); ALTER TABLE c ALTER s TYPE varchar(9)");
             source.assertSame("namesakes_v", both);
+            assertThat(source.read("TABLE namesakes.bolt_o")).isEmpty();
         }
     }
 

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -65,7 +64,7 @@ public final class Schema {
      * identity that its oid or number would not give it, that may be another's, so new ones are made with a new salt.
      */
     static Schema byName(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
-        Schema schema = new Schema(source, naming.withoutOids(namesOf(known)), null);
+        Schema schema = new Schema(source, naming.withoutOids(known), null);
         known.forEach(table -> schema.byName.put(table.name(), table));
         if (!schema.follow(layout, 0, _ -> Optional.empty()).stream().allMatch(schema::hasOwnIdentities)) {
             schema.salt = newId();
@@ -80,11 +79,7 @@ public final class Schema {
 
     /** The names that none of these tables has been given, and that views may know others by. */
     List<TableNames.Claim> formerNames(List<Followed> tables) {
-        return naming.besides(namesOf(tables.stream().map(Followed::table).toList()));
-    }
-
-    private static Set<String> namesOf(List<TableDef> tables) {
-        return tables.stream().map(TableDef::name).collect(Collectors.toSet());
+        return naming.besides(tables.stream().map(table -> table.table().name()).collect(Collectors.toSet()));
     }
 
     static long newId() {
@@ -117,6 +112,8 @@ public final class Schema {
         }
         return tables.values().stream()
                 .map(table -> withHeirs(table, tables, position))
+                .map(table ->
+                        table.with(table.upstream().called(table.published().sqlName())))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.freshet.postgres.feed;
 
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Reference;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.postgres.server.Layout;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  * name, so a name that a view has used passes only to a table that is called the same on the server.
  *
  * @param claims the present tables' first
- * @param familiar names that tables have had, though it isn't known which
+ * @param familiar names that an earlier release gave to tables, and didn't say to which
  */
 record TableNames(List<Claim> claims, Set<String> familiar) {
     static final TableNames NONE = new TableNames(List.of(), Set.of());
@@ -52,13 +53,20 @@ record TableNames(List<Claim> claims, Set<String> familiar) {
         return new TableNames(claims, Set.of());
     }
 
-    /** For a server whose oids may mean other tables. */
-    TableNames withoutOids(Set<String> known) {
-        return new TableNames(
-                claims.stream()
-                        .map(claim -> new Claim(claim.name(), claim.sqlName(), 0))
-                        .toList(),
-                known);
+    /** For a server whose oids may mean other tables, and a log that may have no ledger of these. */
+    TableNames withoutOids(List<TableDef> known) {
+        List<Claim> all = new ArrayList<>();
+        claims.forEach(claim -> all.add(new Claim(claim.name(), claim.sqlName(), 0)));
+        Set<String> unclaimed = new HashSet<>();
+        for (TableDef table : claims.isEmpty() ? known : List.<TableDef>of()) {
+            String sqlName = table.upstream() == null ? null : table.upstream().sqlName();
+            if (sqlName == null) {
+                unclaimed.add(table.name());
+            } else {
+                all.add(new Claim(table.name(), sqlName, 0));
+            }
+        }
+        return new TableNames(all, unclaimed);
     }
 
     /** The claims that are left once these names have been given. */
