@@ -124,12 +124,7 @@ final class Leadership {
         dispatcher = new Dispatcher(
                 workers, succession, planner.saved(), () -> env.config().epoch());
         watchers = new Watchers(env, state, finder, tick);
-        stores = new StoreAdmin(
-                env,
-                this::confirmLastSeq,
-                state.witness().shards(),
-                () -> state.witness()
-                        .tombstones(state.catalog(), state.moments().heads()));
+        stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));

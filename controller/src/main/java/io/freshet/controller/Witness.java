@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import java.util.Objects;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
@@ -26,7 +27,8 @@ final class Witness {
             Map<String, Bookmark> sources,
             Map<Integer, Bookmark> shards,
             List<DroppedView> droppedViews,
-            @Nullable Boolean hasForgottenDrops) {}
+            @Nullable Boolean hasForgottenDrops,
+ @Nullable Long lastDropVersion) {}
 
     /** Some view of this name read these sources, and is gone. */
     record DroppedView(String name, List<String> sources) {}
@@ -35,6 +37,8 @@ final class Witness {
     private final Map<Integer, Bookmark> shards = new TreeMap<>();
     private final SequencedSet<DroppedView> droppedViews = new LinkedHashSet<>();
     private boolean hasForgottenDrops;
+    /** The version of the catalog that last dropped a view. */
+    private long lastDropVersion;
 
     Witness(@Nullable Image image) {
         if (image != null) {
@@ -42,11 +46,12 @@ final class Witness {
             shards.putAll(image.shards());
             droppedViews.addAll(image.droppedViews());
             hasForgottenDrops = Boolean.TRUE.equals(image.hasForgottenDrops());
+ lastDropVersion = Objects.requireNonNullElse(image.lastDropVersion(), 0L);
         }
     }
 
     Image image() {
-        return new Image(sources, shards, List.copyOf(droppedViews), hasForgottenDrops);
+        return new Image(sources, shards, List.copyOf(droppedViews), hasForgottenDrops, lastDropVersion);
     }
 
     /** For each built-in source, a place in its log at or after every position that a moment names. */
@@ -70,7 +75,8 @@ final class Witness {
     void noteDrops(Catalog before, Catalog after) {
         for (ViewDef view : before.views()) {
             if (after.viewOfRelation(view.relation()).isEmpty()) {
-                droppedViews.addLast(new DroppedView(view.name(), view.sources()));
+ lastDropVersion = after.version();
+ droppedViews.addLast(new DroppedView(view.name(), view.sources()));
                 if (view.since() != null) {
                     view.since()
                             .tombstones()
@@ -88,8 +94,13 @@ final class Witness {
     /**
      * Only its shard knew how far a dropped view got, so this takes each to have reached the heads. If some drops are forgotten,
      * any of the catalog's views may have had a predecessor.
+     *
+     * @param knownVersion the version of the catalog up to which the shard has heard of every drop
      */
-    SortedMap<String, Tombstones> tombstones(Catalog catalog, Frontier heads) {
+    SortedMap<String, Tombstones> tombstones(long knownVersion, Catalog catalog, Frontier heads) {
+        if (knownVersion >= lastDropVersion) {
+            return new TreeMap<>();
+        }
         Set<DroppedView> suspects = new LinkedHashSet<>(droppedViews);
         if (hasForgottenDrops) {
             catalog.views().forEach(view -> suspects.add(new DroppedView(view.name(), view.sources())));

@@ -1,5 +1,7 @@
 package io.freshet.store;
 
+import io.freshet.core.Frontier;
+import java.util.function.LongFunction;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
@@ -32,7 +34,7 @@ public final class StoreAdmin {
     private final MomentLog moments;
     private final Map<Integer, ShardClient> shards = new TreeMap<>();
     private final Map<Integer, Bookmark> bookmarks;
-    private final Supplier<SortedMap<String, Tombstones>> droppedViews;
+    private final Past past;
     private final Timer watch;
     private ShardMap map;
     private long catalogVersion = -1;
@@ -47,24 +49,35 @@ public final class StoreAdmin {
         void confirmLastSeq(LongConsumer seq);
     }
 
-    /** Connects to every shard of a cluster that has no past. */
-    public StoreAdmin(Env env, MomentLog moments) {
-        this(env, moments, Map.of(), TreeMap::new);
+    /** What the controller remembers for shards that may have forgotten. */
+    public interface Past {
+        Past NONE = new Past() {};
+
+        /** How far each shard's log is known to have gone. */
+        default Map<Integer, Bookmark> bookmarks() {
+            return Map.of();
+        }
+
+        /** As far as the views can have been published by now that were dropped after this version of the catalog. */
+        default SortedMap<String, Tombstones> droppedSince(long catalogVersion) {
+            return new TreeMap<>();
+        }
+
+        /** The frontier of the last moment of each set of sources that a view reads. */
+        default List<Frontier> latest() {
+            return List.of();
+        }
     }
 
-    /**
-     * Connects to every shard.
-     *
-     * @param bookmarks how far each shard's log is known to have gone
-     * @param droppedViews as far as any dropped view can have been published by now
-     */
-    public StoreAdmin(
-            Env env,
-            MomentLog moments,
-            Map<Integer, Bookmark> bookmarks,
-            Supplier<SortedMap<String, Tombstones>> droppedViews) {
-        this.bookmarks = new TreeMap<>(bookmarks);
-        this.droppedViews = droppedViews;
+    /** Connects to every shard of a cluster that has no past. */
+    public StoreAdmin(Env env, MomentLog moments) {
+        this(env, moments, Past.NONE);
+    }
+
+    /** Connects to every shard. */
+    public StoreAdmin(Env env, MomentLog moments, Past past) {
+        this.bookmarks = new TreeMap<>(past.bookmarks());
+        this.past = past;
         this.env = env;
         this.moments = moments;
         this.map = env.config().shardMap();
@@ -190,7 +203,10 @@ public final class StoreAdmin {
         @Override
         public void onMessage(Administration.Notice notice) {
             switch (notice) {
-                case Administration.AwaitingReopen awaiting -> reopen(awaiting);
+                case Administration.AwaitingReopen(List<String> marks) ->
+                    answer(seq -> new Command.Reopen(marks, seq, droppedSince(-1)));
+                case Administration.InDoubt(Command.Doubt doubt) ->
+                    answer(seq -> new Command.Vouch(doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion())));
                 case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
                 case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
                 case Administration.Mapped latest -> {
@@ -200,16 +216,20 @@ public final class StoreAdmin {
             }
         }
 
-        private void reopen(Administration.AwaitingReopen message) {
+        private void answer(LongFunction<Command> givenLastSeq) {
             long asked = sessions;
             moments.confirmLastSeq(seq -> {
                 // A later session might be with a shard that was restored again, after this moment.
                 if (sessions == asked) {
-                    SortedMap<String, Tombstones> tombstones = droppedViews.get();
-                    tombstones.keySet().removeIf(name -> !map.isKeptBy(shard, name));
-                    propose(new Command.Reopen(message.marks(), seq, tombstones));
+                    propose(givenLastSeq.apply(seq));
                 }
             });
+        }
+
+        private SortedMap<String, Tombstones> droppedSince(long version) {
+            SortedMap<String, Tombstones> tombstones = past.droppedSince(version);
+            tombstones.keySet().removeIf(name -> !map.isKeptBy(shard, name));
+            return tombstones;
         }
 
         void propose(Command command) {

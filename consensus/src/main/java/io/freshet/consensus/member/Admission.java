@@ -22,7 +22,7 @@ final class Admission {
     private final Kinship kinship;
     private final Runnable onIdentified;
 
-    /** The members, this one included, that have started since this one last saw the group commit a command. */
+    /** The other members whose folders may be old copies, by their own word. */
     private final Set<String> restarted = new HashSet<>();
 
     /** Those of the others that came with an empty folder. */
@@ -38,8 +38,7 @@ final class Admission {
         this.rejoin = rejoin;
         this.kinship = new Kinship(peers.names());
         this.onIdentified = onIdentified;
-        restarted.add(env.self().name());
-    }
+        }
 
     /** Notes what a message says of its sender, and returns whether the member may hear it. */
     boolean screen(String member, PeerMessage message) {
@@ -48,12 +47,16 @@ final class Admission {
             if (hello.empty()) {
                 emptied.add(member);
             }
+            if (hello.restarted()) {
+                restarted.add(member);
+            } else {
+                restarted.remove(member);
+                emptied.remove(member);
+            }
             return false;
         }
         if (message instanceof PeerMessage.Who) {
             peers.send(member, folder.hello());
-        } else if (message instanceof PeerMessage.Survey) {
-            restarted.add(member);
         }
         return kinship.isKin(member, folder.origin());
     }
@@ -98,8 +101,10 @@ final class Admission {
     }
 
     void onGroupAtWork() {
-        restarted.clear();
-        emptied.clear();
+        if (folder.isRestarted() && rejoin.isCaughtUp()) {
+            folder.noteAtWork();
+            peers.greet();
+        }
     }
 
     ReplicatedGroup.Memory memory() {
@@ -107,7 +112,8 @@ final class Admission {
         if (2 * emptied.size() > members) {
             return ReplicatedGroup.Memory.LOST;
         }
-        return 2 * restarted.size() > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
+        int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
+ return 2 * unproven > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
     }
 
     String waitingFor() {

@@ -24,6 +24,7 @@ final class OwnFolder {
     private Origin origin;
     private boolean incomplete;
     private boolean emptying;
+    private boolean restarted = true;
 
     OwnFolder(Env env, Ledger ledger, CheckpointLog checkpoints) {
         this.env = env;
@@ -38,7 +39,16 @@ final class OwnFolder {
     }
 
     PeerMessage.Hello hello() {
-        return new PeerMessage.Hello(origin, isEmpty());
+        return new PeerMessage.Hello(origin, isEmpty(), restarted);
+    }
+
+    /** Whether it may be an old copy, since the member has yet to catch up with a group at work. */
+    boolean isRestarted() {
+        return restarted;
+    }
+
+    void noteAtWork() {
+        restarted = false;
     }
 
     /** Whether it may lack commits that it once acknowledged, for all that it can tell. */

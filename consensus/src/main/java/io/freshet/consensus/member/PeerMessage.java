@@ -48,9 +48,13 @@ sealed interface PeerMessage {
     @Tag(6)
     record SteppedDown(int term) implements PeerMessage {}
 
-    /** The first message on every link, which is sent again when the sender's folder joins a history. */
+    /**
+     * The first message on every link, which is sent again when it changes.
+     *
+     * @param restarted whether the sender has yet to catch up with a group at work since it started
+     */
     @Tag(7)
-    record Hello(Origin origin, boolean empty) implements PeerMessage {}
+    record Hello(Origin origin, boolean empty, boolean restarted) implements PeerMessage {}
 
     /** Asks for a {@link Hello}. A member that has nothing else to send would never find out that its link is dead. */
     @Tag(8)

@@ -181,6 +181,42 @@ class ForgettingSimulationTest {
         assertNothingOlderIsShown("210");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardOnCopiesThatAreNewerThanItsBookmarkShowsNoOlderFrontier(boolean firstLeaderIsLost) {
+        sim.network().cut((from, to) -> from.startsWith("store") && to.startsWith("controller"));
+        sim.runFor(ofSeconds(1));
+        List<SimDisk.Copy> old = copies(stores);
+        insert(10);
+        workers().forEach(SimNode::pause);
+        putBack(stores, old);
+        if (firstLeaderIsLost) {
+            sim.runUntil(scenario::areVotersReady);
+            sim.runFor(ofSeconds(1));
+            stores.stream().filter(store -> status(store).leader()).forEach(SimNode::restart);
+        }
+        sim.network().heal();
+
+        assertNothingOlderIsShown("210");
+    }
+
+    @Test
+    void aViewThatHadCaughtUpIsShownAfterItsShardRestartsThoughNothingCanMoveIt() {
+        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT min(id) FROM a.ids");
+        sql.run("DROP MATERIALIZED VIEW remade");
+        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT max(id) FROM a.ids");
+        insert(1);
+        String frontier = sql.run("SELECT * FROM remade; SHOW freshet.frontier");
+        source.forEach(SimNode::kill);
+        workers().forEach(SimNode::kill);
+        putBack(stores, copies(stores));
+        sim.config().names(Role.GATEWAY).forEach(gateway -> sim.node(gateway).restart());
+
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("66");
+        String resume = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE remade AFTER '" + frontier + "'; FETCH 1 FROM c";
+        assertThat(client().run(resume).state()).isNull();
+    }
+
     @Test
     void aStoreFolderFromBeforeARestoreIsFetchedAfresh() {
         SimDisk.Copy backup = stores.getFirst().disk().copy();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that declare a shard's views and ask where they stand. */
 public final class Administration {
     /** The controller sends commands, and the leader says where the shard stands. */
-    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 3, Order.class, Notice.class);
+    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 4, Order.class, Notice.class);
 
     public static final Protocol<Describe, Description> DESCRIBE =
             Protocol.of("store.describe", 1, Describe.class, Description.class);
@@ -48,6 +48,10 @@ public final class Administration {
     /** The shard is open, and its log has come this far. */
     @Tag(4)
     public record Reached(Bookmark bookmark) implements Notice {}
+
+    /** The shard serves nothing until it has a {@link Command.Vouch} for this. */
+    @Tag(5)
+    public record InDoubt(Command.Doubt doubt) implements Notice {}
 
     public record Describe() {}
 

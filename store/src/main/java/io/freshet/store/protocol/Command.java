@@ -1,5 +1,7 @@
 package io.freshet.store.protocol;
 
+import io.freshet.core.Frontier;
+import io.freshet.consensus.Bookmark;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
 import io.freshet.core.codec.Tag;
@@ -126,4 +128,24 @@ public sealed interface Command {
             this(marks, lastSeq, null);
         }
     }
+
+    /**
+     * Most voters have restarted, so the shard serves nothing until this is answered. It is logged so that later leaders know.
+     *
+     * @param at the end of the log that they came back with
+     * @param catalogVersion the catalog that they came back with
+     */
+    @Tag(10)
+    record Doubt(Bookmark at, long catalogVersion) implements Command {}
+
+    /**
+     * The controller's answer to a {@link Doubt}: how far views can have been published before it.
+     *
+     * @param lastSeq the last moment
+     * @param latest the frontier of the last moment of each set of sources that a view reads
+     * @param tombstones as far as views can have been published whose drop the shard had yet to hear of
+     */
+    @Tag(11)
+    record Vouch(Bookmark doubt, long lastSeq, List<Frontier> latest, SortedMap<String, Tombstones> tombstones)
+            implements Command {}
 }

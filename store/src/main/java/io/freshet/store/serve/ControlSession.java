@@ -43,6 +43,10 @@ final class ControlSession implements Link.Listener<Administration.Order> {
         }
     }
 
+    void tellOf(Command.Doubt doubt) {
+        link.send(new Administration.InDoubt(doubt));
+    }
+
     private void propose(Command command) {
         leadership.propose(command, result -> {
             if (command instanceof Command.Inherit inherit && result instanceof Result.Applied) {

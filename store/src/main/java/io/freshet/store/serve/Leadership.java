@@ -45,8 +45,8 @@ public final class Leadership implements ShardListener {
     private final List<Link<?>> awaitingReopen = new ArrayList<>();
     private final Timer ticker;
 
-    /** After most voters have restarted, only the controller can tell that their disks have forgotten nothing. */
-    private boolean awaitsController;
+    /** The doubt that this term begins with, until it has been applied. */
+    private Command.@Nullable Doubt proposedDoubt;
 
     private boolean regroupPending;
 
@@ -60,7 +60,14 @@ public final class Leadership implements ShardListener {
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
-        this.awaitsController = group.memory() != ReplicatedGroup.Memory.UNBROKEN;
+        if (group.memory() != ReplicatedGroup.Memory.UNBROKEN) {
+            // It is the term's first command, since any command makes the voters forget that they have restarted.
+            proposedDoubt = new Command.Doubt(group.bookmark(), shard.directory().catalogVersion());
+            propose(proposedDoubt, _ -> {
+                proposedDoubt = null;
+                controllers.forEach(this::tellOfDoubt);
+            });
+        }
         if (group.memory() == ReplicatedGroup.Memory.LOST) {
             // The controller's bookmark may be a few steps behind what readers have seen.
             this.restoreMarks.add(RestoreMarks.ofLoss(group.bookmark()));
@@ -95,6 +102,7 @@ public final class Leadership implements ShardListener {
     public Link.Listener<Administration.Order> acceptController(Link<Administration.Notice> link) {
         ControlSession session = new ControlSession(this, link);
         controllers.add(session);
+        tellOfDoubt(session);
         return session;
     }
 
@@ -155,13 +163,10 @@ public final class Leadership implements ShardListener {
         if (known != null && !group.continues(known)) {
             restoreMarks.add(RestoreMarks.ofLoss(known));
         }
-        awaitsController = false;
-        if (isSealed()) {
+        if (!shard.isOpenAfter(restoreMarks)) {
             List.copyOf(publishers).forEach(PublisherSession::close);
             List.copyOf(feeds).forEach(FeedSession::close);
             controller.send(new Administration.AwaitingReopen(List.copyOf(restoreMarks)));
-        } else {
-            releaseThoseAwaitingReopen();
         }
     }
 
@@ -171,7 +176,14 @@ public final class Leadership implements ShardListener {
     }
 
     boolean isSealed() {
-        return awaitsController || !shard.isOpenAfter(restoreMarks);
+        return proposedDoubt != null || shard.doubt() != null || !shard.isOpenAfter(restoreMarks);
+    }
+
+    private void tellOfDoubt(ControlSession session) {
+        Command.Doubt doubt = shard.doubt();
+        if (doubt != null && proposedDoubt == null) {
+            session.tellOf(doubt);
+        }
     }
 
     /** Ignores the peer, whose session is closed when the shard opens, so that it starts afresh. */

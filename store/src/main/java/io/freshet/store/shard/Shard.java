@@ -1,5 +1,9 @@
 package io.freshet.store.shard;
 
+import io.freshet.core.Tombstones;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.Objects;
 import io.freshet.core.Moment;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
@@ -27,12 +31,13 @@ public final class Shard implements MapOwner {
      *
      * @param marks every restore that has been accounted for
      * @param floor the oldest version that may be shown
+     * @param restart null before format 4
      */
-    record Opening(List<String> marks, long floor) {}
+    record Opening(List<String> marks, long floor, @Nullable Restart restart) {}
 
     /** An empty shard. */
     public Shard(History.Limits limits, ShardListener listener) {
-        this(limits, listener, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0));
+        this(limits, listener, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0, null));
     }
 
     Shard(History.Limits limits, ShardListener listener, ViewDirectory.Saved saved, long lastToken, Opening opening) {
@@ -74,12 +79,20 @@ public final class Shard implements MapOwner {
 
     /** The view's moment, or null if it has none that is sure to be as new as any that readers were shown. */
     public @Nullable Moment published(StoredView view) {
-        return view.version() >= opening.floor && directory.mayShow(view) ? view.moment() : null;
+        Moment moment = view.moment();
+        return moment != null && moment.seq() >= opening.floor && restart().mayShow(moment) && directory.mayShow(view)
+                ? moment
+                : null;
+    }
+
+    /** The doubt that the controller has yet to answer, if there is one. */
+    public Command.@Nullable Doubt doubt() {
+        return restart().doubt();
     }
 
     /** The shard may have forgotten what it published before this version. */
     public long floor() {
-        return opening.floor;
+        return Math.max(opening.floor, restart().floor());
     }
 
     Opening opening() {
@@ -103,6 +116,11 @@ public final class Shard implements MapOwner {
             }
             case Command.Expire expire -> expire(expire);
             case Command.Reopen reopen -> reopen(reopen);
+            case Command.Doubt doubt -> {
+                opening = new Opening(opening.marks, opening.floor, restart().doubted(doubt));
+                yield new Result.Applied();
+            }
+            case Command.Vouch vouch -> vouch(vouch);
         };
     }
 
@@ -161,12 +179,27 @@ public final class Shard implements MapOwner {
         List<String> marks = Stream.concat(opening.marks.stream(), reopen.marks().stream())
                 .distinct()
                 .toList();
-        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1));
-        if (reopen.tombstones() != null) {
-            directory.inherit(new Legacy(List.of(), reopen.tombstones()));
+        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart);
+        return makeUpForLoss(Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), opening.floor);
+    }
+
+    private Result vouch(Command.Vouch vouch) {
+        if (!restart().isDoubtedAt(vouch.doubt())) {
+            return new Result.AlreadyApplied();
         }
-        leases.skipTokens(opening.floor);
+        opening = new Opening(opening.marks, opening.floor, new Restart(null, vouch.lastSeq() + 1, vouch.latest()));
+        return makeUpForLoss(vouch.tombstones(), floor());
+    }
+
+    /** Drops and grants may have been forgotten too, up to this version. */
+    private Result makeUpForLoss(SortedMap<String, Tombstones> tombstones, long version) {
+        directory.inherit(new Legacy(List.of(), tombstones));
+        leases.skipTokens(version);
         List.copyOf(leases.all()).forEach(leases::end);
         return new Result.Applied();
+    }
+
+    private Restart restart() {
+        return Objects.requireNonNullElse(opening.restart, Restart.NONE);
     }
 }
