@@ -174,11 +174,7 @@ final class ControllerState {
 
     Effect apply(Command command) {
         return switch (command) {
-            case Command.AddMoment add -> {
-                witness.sources().putAll(Objects.requireNonNullElse(add.bookmarks(), Map.of()));
-                yield new Effect.MomentAdded(
-                        moments.append(withoutDropped(add.frontier()), add.timeMicros(), add.tickMicros()));
-            }
+            case Command.AddMoment add -> new Effect.MomentAdded(addMoment(add));
             case Command.WitnessShards(Map<Integer, Bookmark> bookmarks) -> {
                 witness.shards().putAll(bookmarks);
                 yield new Effect.Noted();
@@ -212,6 +208,22 @@ final class ControllerState {
                 yield new Effect.Placed();
             }
         };
+    }
+
+    /** Whether any view uses {@code now()}. */
+    boolean isTimeRead() {
+        return catalog.runningViews().stream().anyMatch(view -> view.sources().contains(Frontier.TIME));
+    }
+
+    private Moment addMoment(Command.AddMoment add) {
+        Frontier frontier = withoutDropped(add.frontier());
+        if (add.bookmarks() != null) {
+            witness.sources().putAll(add.bookmarks());
+            if (moments.isSetBack(add.timeMicros(), add.tickMicros()) && !isTimeRead()) {
+                return moments.startTimeAgain(frontier, add.timeMicros(), add.tickMicros());
+            }
+        }
+        return moments.append(frontier, add.timeMicros(), add.tickMicros());
     }
 
     private Effect disown(String source) {

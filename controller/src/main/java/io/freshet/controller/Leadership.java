@@ -4,6 +4,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.ControllerState.Effect;
+import io.freshet.controller.moments.MomentClock;
 import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.moments.ScheduleFeeds;
 import io.freshet.controller.moments.VoterClocks;
@@ -67,6 +68,7 @@ final class Leadership {
     private final ControllerState state;
     private final Map<String, SourceProbe> probes = new TreeMap<>();
     private final Function<SourceDef, SourceProbe> followedProbes;
+    private final MomentClock clock;
     private final MomentFinder finder;
     private final ScheduleFeeds schedules;
     private final Workers workers;
@@ -105,12 +107,12 @@ final class Leadership {
                     state.catalog().followed(name).map(followedProbes).orElseGet(() -> SourceProbe.connect(env, name)));
         }
         int standbys = Math.toIntExact(env.config().get(ClusterSetting.STANDBYS));
+        clock = new MomentClock(clocks, tick, state.moments(), state::isTimeRead);
         finder = new MomentFinder(
                 env,
                 probes,
                 state.moments(),
-                clocks,
-                tick,
+                clock,
                 (frontier, time, at) -> propose(
                         new Command.AddMoment(frontier, time, at, HistoryWatch.bookmarks(probes, frontier)), _ -> {}));
         schedules = new ScheduleFeeds(state.moments());
@@ -262,12 +264,15 @@ final class Leadership {
                 .toList();
         // Whatever the client does next, through any gateway, should meet the change: a revoked grant, a new view.
         Runnable done = changes.isEmpty() ? answer : () -> watchers.spread().whenEverywhere(version, answer);
-        if (created.isEmpty()) {
+        if (!created.isEmpty()) {
+            sizes.refresh();
+            awaitBirth(created, done);
+        } else if (clock.isOff() && !state.isTimeRead()) {
+            // The next moment sets the time, which the client's next view may be about to read.
+            finder.takeFresh(_ -> done.run());
+        } else {
             done.run();
-            return;
         }
-        sizes.refresh();
-        awaitBirth(created, done);
     }
 
     /** Keeps views from being placed until there is a moment that holds every commit made before now. */

@@ -20,7 +20,8 @@ record ShardsPast(ControllerState state) implements StoreAdmin.Past {
 
     @Override
     public SortedMap<String, Tombstones> droppedSince(long catalogVersion) {
-        return state.witness().tombstones(catalogVersion, state.catalog(), state.moments().heads());
+        return state.witness()
+                .tombstones(catalogVersion, state.catalog(), state.moments().heads());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.freshet.controller;
 
-import java.util.Objects;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
@@ -9,6 +8,7 @@ import io.freshet.plan.ViewDef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,7 +28,7 @@ final class Witness {
             Map<Integer, Bookmark> shards,
             List<DroppedView> droppedViews,
             @Nullable Boolean hasForgottenDrops,
- @Nullable Long lastDropVersion) {}
+            @Nullable Long lastDropVersion) {}
 
     /** Some view of this name read these sources, and is gone. */
     record DroppedView(String name, List<String> sources) {}
@@ -46,7 +46,7 @@ final class Witness {
             shards.putAll(image.shards());
             droppedViews.addAll(image.droppedViews());
             hasForgottenDrops = Boolean.TRUE.equals(image.hasForgottenDrops());
- lastDropVersion = Objects.requireNonNullElse(image.lastDropVersion(), 0L);
+            lastDropVersion = Objects.requireNonNullElse(image.lastDropVersion(), 0L);
         }
     }
 
@@ -75,8 +75,8 @@ final class Witness {
     void noteDrops(Catalog before, Catalog after) {
         for (ViewDef view : before.views()) {
             if (after.viewOfRelation(view.relation()).isEmpty()) {
- lastDropVersion = after.version();
- droppedViews.addLast(new DroppedView(view.name(), view.sources()));
+                lastDropVersion = after.version();
+                droppedViews.addLast(new DroppedView(view.name(), view.sources()));
                 if (view.since() != null) {
                     view.since()
                             .tombstones()

@@ -7,7 +7,7 @@ import java.util.Collection;
  *
  * @param seq its place in the log, from 1. A view's version is the {@code seq} of the moment that it reflects. A view
  *     steps only through the moments that serve its sources, so its versions have gaps.
- * @param timeMicros microseconds since 1970, never less than an earlier entry's
+ * @param timeMicros microseconds since 1970. It goes back only while no view reads it.
  * @param tickMicros when it was taken, on the controller's monotonic clock. Only lag is measured with it.
  * @param frontier the positions
  */

@@ -46,6 +46,9 @@ public interface Env extends Executor {
     /** Microseconds since 1970 on the machine's clock, which may jump either way. */
     long wallMicros();
 
+    /** Microseconds that the machine has been suspended, which {@link #nanoTime} leaves out. Only differences mean anything. Ask rarely. */
+    long sleptMicros();
+
     /** This loop's random numbers. They are not fit for secrets. */
     RandomGenerator random();
 

@@ -49,6 +49,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public long sleptMicros() {
+        return loop.sleptMicros();
+    }
+
+    @Override
     public RandomGenerator random() {
         return loop.random();
     }

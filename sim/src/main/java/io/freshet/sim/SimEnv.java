@@ -67,6 +67,11 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
+    public long sleptMicros() {
+        return process.node.sleptMicros();
+    }
+
+    @Override
     public RandomGenerator random() {
         checkThread();
         return random;

@@ -32,6 +32,7 @@ public final class SimNode {
     private boolean retired;
     private boolean powered = true;
     private long clockErrorMicros;
+    private long sleptMicros;
     private long longestOffloadNanos = 1_000_000;
 
     SimNode(Simulation simulation, String name, SplittableRandom random) {
@@ -130,6 +131,12 @@ public final class SimNode {
         clockErrorMicros += by.toNanos() / 1000;
     }
 
+    /** Like waking from a suspension: the wall clock has moved on, and the monotonic one has not. */
+    public void wakeAfter(Duration sleep) {
+        jumpClock(sleep);
+        sleptMicros += sleep.toNanos() / 1000;
+    }
+
     /** Makes offloaded work, and so every sync, take up to this long. It starts at 1 ms. */
     public void setOffloadTime(Duration longest) {
         longestOffloadNanos = longest.toNanos();
@@ -177,6 +184,10 @@ public final class SimNode {
 
     long wallMicros() {
         return START_MICROS + simulation.scheduler().now() / 1000 + clockErrorMicros;
+    }
+
+    long sleptMicros() {
+        return sleptMicros;
     }
 
     long drawHalfOffloadNanos() {

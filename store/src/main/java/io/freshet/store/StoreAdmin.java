@@ -1,10 +1,9 @@
 package io.freshet.store;
 
-import io.freshet.core.Frontier;
-import java.util.function.LongFunction;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
+import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -21,8 +20,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells every shard which views it has, and carries out the handover of those that move. The controller's leader has one, and closes it when it stops leading. */
@@ -206,7 +205,8 @@ public final class StoreAdmin {
                 case Administration.AwaitingReopen(List<String> marks) ->
                     answer(seq -> new Command.Reopen(marks, seq, droppedSince(-1)));
                 case Administration.InDoubt(Command.Doubt doubt) ->
-                    answer(seq -> new Command.Vouch(doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion())));
+                    answer(seq ->
+                            new Command.Vouch(doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion())));
                 case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
                 case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
                 case Administration.Mapped latest -> {

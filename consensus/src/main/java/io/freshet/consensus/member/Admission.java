@@ -38,7 +38,7 @@ final class Admission {
         this.rejoin = rejoin;
         this.kinship = new Kinship(peers.names());
         this.onIdentified = onIdentified;
-        }
+    }
 
     /** Notes what a message says of its sender, and returns whether the member may hear it. */
     boolean screen(String member, PeerMessage message) {
@@ -113,7 +113,7 @@ final class Admission {
             return ReplicatedGroup.Memory.LOST;
         }
         int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
- return 2 * unproven > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
+        return 2 * unproven > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
     }
 
     String waitingFor() {

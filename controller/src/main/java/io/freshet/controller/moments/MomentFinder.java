@@ -77,17 +77,11 @@ public final class MomentFinder {
     private long lastAttemptMicros;
     private boolean closed;
 
-    public MomentFinder(
-            Env env,
-            Map<String, SourceProbe> probes,
-            MomentLog log,
-            VoterClocks clocks,
-            LongSupplier tickMicros,
-            Proposer proposer) {
+    public MomentFinder(Env env, Map<String, SourceProbe> probes, MomentLog log, MomentClock clock, Proposer proposer) {
         this.env = env;
         this.log = log;
-        this.clock = new MomentClock(clocks, tickMicros, log);
-        this.tickMicros = tickMicros;
+        this.clock = clock;
+        this.tickMicros = clock::tickMicros;
         this.proposer = proposer;
         this.holds = new HoldTurns(env, this::attempt);
         this.delays = Stage.MOMENT.recorder(env);
@@ -300,7 +294,10 @@ public final class MomentFinder {
 
             @Override
             public void onMoment(Frontier frontier) {
-                if (!closed && time.isPresent() && isWorthLogging(frontier, startedAt)) {
+                if (!closed
+                        && time.isPresent()
+                        && !clock.isBefore(time.getAsLong())
+                        && isWorthLogging(frontier, startedAt)) {
                     long micros = time.getAsLong();
                     proposer.propose(frontier.join(Frontier.of(Frontier.TIME, micros)), micros, startedAt);
                 }

@@ -49,7 +49,22 @@ public final class MomentLog {
 
     /** Adds a real moment. Its time is raised, if need be, so that time never goes back. */
     public Moment append(Frontier frontier, long timeMicros, long tickMicros) {
-        Moment entry = new Moment(lastSeq() + 1, Math.max(timeMicros, timeMicros()), tickMicros, frontier);
+        return add(frontier, Math.max(timeMicros, timeMicros()), tickMicros);
+    }
+
+    /** Whether a moment that is not merely late has a time far behind the log's. */
+    public boolean isSetBack(long timeMicros, long tickMicros) {
+        return timeMicros() - timeMicros > MomentClock.LEAP_MICROS && tickMicros >= latestTickMicros();
+    }
+
+    /** Adds a real moment, from which time starts again. No view may have read the time before it. */
+    public Moment startTimeAgain(Frontier frontier, long timeMicros, long tickMicros) {
+        forget(Frontier.TIME);
+        return add(frontier, timeMicros, tickMicros);
+    }
+
+    private Moment add(Frontier frontier, long timeMicros, long tickMicros) {
+        Moment entry = new Moment(lastSeq() + 1, timeMicros, tickMicros, frontier);
         entries.add(entry);
         if (entries.size() > KEPT + KEPT / 8) {
             entries.subList(0, entries.size() - KEPT).clear();

@@ -62,6 +62,11 @@ public final class VoterClocks {
         return ticks.micros();
     }
 
+    /** How long this voter's machine has slept, since some time that doesn't change. */
+    long sleptMicros() {
+        return env.sleptMicros();
+    }
+
     /** The time now, once a majority of the clocks has been read. Of two middle readings it is the earlier. */
     OptionalLong medianMicros() {
         List<Long> readings = new ArrayList<>(List.of(env.wallMicros()));

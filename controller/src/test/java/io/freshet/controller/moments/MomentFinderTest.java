@@ -41,8 +41,7 @@ class MomentFinderTest {
                     env,
                     new TreeMap<>(sources),
                     log,
-                    new VoterClocks(env),
-                    () -> env.nanoTime() / 1000,
+                    new MomentClock(new VoterClocks(env), () -> env.nanoTime() / 1000, log, () -> true),
                     (frontier, time, tick) -> finder.logged(log.append(frontier, time, tick)));
         });
     }

@@ -11,7 +11,6 @@ import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
 import io.freshet.store.RestoreMarks;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Groups that lose more than they can spare, stores that are restored, and clocks that leap. */
+/** Groups that lose more than they can spare, and stores that are restored. */
 class ForgettingSimulationTest {
     private final Scenario scenario = new Scenario(
             3,
@@ -135,19 +134,6 @@ class ForgettingSimulationTest {
         insert(1);
     }
 
-    @Test
-    void timeIsRightAtOnceAfterTheControllerWasDownForAnHour() {
-        sql.run("CREATE TABLE a.loads (due timestamptz PRIMARY KEY)");
-        sql.run("INSERT INTO a.loads VALUES (now() + interval '30 minutes')");
-        sql.run("CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads WHERE due < now()");
-        List<SimNode> voters = nodes(sim.config().names(Role.CONTROLLER));
-        voters.forEach(SimNode::kill);
-        voters.forEach(voter -> voter.jumpClock(Duration.ofHours(1)));
-        voters.forEach(SimNode::restart);
-        sim.runFor(ofSeconds(3));
-        assertThat(sql.run("SELECT * FROM overdue")).isEqualTo("1");
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 4})
     void aShardThatHasForgottenShowsNoOlderFrontier(int secondsWithoutController) {
@@ -253,29 +239,6 @@ class ForgettingSimulationTest {
         String resume = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '" + frontier + "'; FETCH 1 FROM c";
         assertThat(client().run(resume.formatted("remade")).state()).isEqualTo("72000");
         assertThat(client().run(resume.formatted("total")).state()).isNull();
-    }
-
-    @Test
-    void aBriefLeapOfEveryClockLeavesTimeAloneAndALongOneIsNamed() {
-        sql.run("CREATE TABLE a.loads (due timestamptz PRIMARY KEY)");
-        sql.run("INSERT INTO a.loads VALUES (now() + interval '2 hours')");
-        sql.run("CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads WHERE due < now()");
-        leapADayFor(ofSeconds(3));
-        assertThat(sql.run("SELECT * FROM overdue")).isEqualTo("0");
-        assertThat(waitingFor("overdue")).isNull();
-
-        leapADayFor(ofSeconds(35));
-        assertThat(sql.run("SELECT * FROM overdue")).isEqualTo("1");
-        assertThat(waitingFor("overdue")).contains("now() stands still");
-        assertThat(waitingFor("total")).isNull();
-    }
-
-    private void leapADayFor(Duration time) {
-        List<SimNode> voters = nodes(sim.config().names(Role.CONTROLLER));
-        voters.forEach(voter -> voter.jumpClock(Duration.ofDays(1)));
-        sim.runFor(time);
-        voters.forEach(voter -> voter.jumpClock(Duration.ofDays(-1)));
-        sim.runFor(ofSeconds(3));
     }
 
     /** Asks a gateway that has no copy of the view. */

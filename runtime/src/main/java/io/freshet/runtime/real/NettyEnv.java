@@ -106,6 +106,11 @@ public final class NettyEnv implements Env {
     }
 
     @Override
+    public long sleptMicros() {
+        return Uptime.sleptMicros();
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }

@@ -1,7 +1,7 @@
 package io.freshet.store.protocol;
 
-import io.freshet.core.Frontier;
 import io.freshet.consensus.Bookmark;
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
 import io.freshet.core.codec.Tag;

@@ -62,7 +62,8 @@ public final class Leadership implements ShardListener {
         this.ticker = env.every(TICK, this::tick);
         if (group.memory() != ReplicatedGroup.Memory.UNBROKEN) {
             // It is the term's first command, since any command makes the voters forget that they have restarted.
-            proposedDoubt = new Command.Doubt(group.bookmark(), shard.directory().catalogVersion());
+            proposedDoubt =
+                    new Command.Doubt(group.bookmark(), shard.directory().catalogVersion());
             propose(proposedDoubt, _ -> {
                 proposedDoubt = null;
                 controllers.forEach(this::tellOfDoubt);

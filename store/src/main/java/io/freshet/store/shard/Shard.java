@@ -1,10 +1,7 @@
 package io.freshet.store.shard;
 
-import io.freshet.core.Tombstones;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.Objects;
 import io.freshet.core.Moment;
+import io.freshet.core.Tombstones;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
@@ -12,7 +9,10 @@ import io.freshet.store.protocol.Legacy;
 import io.freshet.store.protocol.Result;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
