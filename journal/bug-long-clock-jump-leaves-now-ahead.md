@@ -1,10 +1,22 @@
-# A long clock jump leaves `now()` ahead (open)
+# A long clock jump left `now()` ahead
 
-**How it shows.** The clock is a day ahead for 40 s. Views over `now()` then stand in the future for a day, and say why.
+Scripts: `long-clock-jump-leaves-now-ahead`, and `start-on-a-wild-clock-leaves-now-ahead`, which is open.
 
-**Cause.** A leap that lasts 30 s is believed, and a frontier never goes back.
+**How it showed.** The clock was a day ahead for 40 s. Views over `now()` then stood in the future for a day, as did any that were made later.
+The developer found it by reading, after [the fix for short leaps](bug-clock-jump-freezes-now-and-spoils-backups.md).
 
-**Tried.** Doubting a leap for 30 s [cured short ones](bug-clock-jump-freezes-now-and-spoils-backups.md). A longer doubt only moves the line, and delays every true leap.
-Not tried: computing such views again in a new history of `time`.
+**Cause.** A leap that lasted 30 s was believed whole, and a frontier never goes back.
 
-**Test.** `bugs/hang/long-clock-jump-leaves-now-ahead.py`, expected to fail.
+**Fix.** After those 30 s, time gains on the clocks at twice the monotonic pace, and falls back to them at a tenth of it. So it is never further ahead than they
+have been wrong for. A machine's sleep is told from a leap by `/proc/uptime`. While no view reads the time, it is set outright, also backward, and the `DROP` of the last
+such view waits for that.
+
+**Rejected.** A longer doubt only moves the line. A new history of `time` under the same views would take their frontiers back.
+
+**Tests.** `ClockSimulationTest`. The script is ok, in one run. No real machine was suspended.
+
+**Cost.** A true leap forward, as when a clock that was an hour slow is set right or a virtual machine is resumed, takes as long to catch up with as it is big.
+Restarting all the controller's voters together ends that at once.
+
+**Open.** A start of every voter on a wild clock can't be told from a long outage, at least after a reboot, and following the clock is right for an outage. The views that
+exist then can't be brought back. Dropping them and making them again now works.

@@ -1,0 +1,43 @@
+"""After a start on a clock that is a day ahead, views over now() stay in the future for a day.
+
+Promise 5: once a fault has ended, views are fresh again.
+Steps: start the cluster while the machine's clock is a day ahead, and put it right. Read a view of what is overdue, whose one row is due in two hours.
+Expected: the view is empty, as its query over the table is.
+Got: it shows the row. The start looked like the end of a day's outage, and a frontier never goes back. freshet.views says so.
+
+It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
+"""
+
+import glob
+import os
+import time
+
+from harness import SCRATCH, Cluster, attempt, verdict
+
+library = os.environ.get("FAKETIME_LIBRARY") or glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
+cluster = Cluster("--sources", "a", "--workers", "2")
+db = cluster.connect()
+db.execute("CREATE TABLE a.loads (id int PRIMARY KEY, due timestamptz)")
+db.execute("INSERT INTO a.loads VALUES (1, now() + interval '2 hours')")
+db.execute("CREATE MATERIALIZED VIEW overdue AS SELECT id FROM a.loads WHERE due < now()")
+cluster.down()
+offset, usual = SCRATCH / "offset", cluster.env
+offset.write_text("+1d\n")
+cluster.env = {
+    **usual,
+    "LD_PRELOAD": library,
+    "FAKETIME_TIMESTAMP_FILE": str(offset),
+    "FAKETIME_CACHE_DURATION": "1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+}
+cluster.up()
+cluster.env = usual
+time.sleep(3)
+offset.write_text("+0\n")
+time.sleep(10)
+db = cluster.connect()
+db.execute("SET statement_timeout = '5s'")
+view, query = attempt(db, "SELECT * FROM overdue"), attempt(db, "SELECT id FROM a.loads WHERE due < now()")
+state = db.execute("SELECT lag_ms, waiting_for FROM freshet.views").fetchone()
+verdict(view == query, f"the view gives {view} and its query {query}, with lag and reason {state}")
