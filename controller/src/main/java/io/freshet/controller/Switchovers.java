@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +30,8 @@ final class Switchovers {
     private static final Logger LOG = LoggerFactory.getLogger(Switchovers.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(250);
 
-    /** A draft that is this close to the latest moment of its sources has caught up. */
-    private static final long CURRENT_MICROS = 500_000;
-
     /** A view is not switched to sources that have had no moment for this long. */
     private static final long STALLED_MICROS = 5_000_000;
-
-    /** A draft whose steps are long is never that close. After this long, it is enough that it keeps up. */
-    private static final long PATIENCE_MICROS = 5_000_000;
-
-    private static final long KEEPING_UP_MICROS = 10_000_000;
 
     private final Env env;
     private final ControllerState state;
@@ -49,8 +40,7 @@ final class Switchovers {
     private final long keptNanos;
     private final Map<Long, Long> retiredAt = new HashMap<>();
 
-    /** For each settled draft, the latest tick when it was first found settled. */
-    private final Map<Long, Long> settledAt = new HashMap<>();
+    private final DraftProgress progress = new DraftProgress();
 
     private int unanswered;
 
@@ -78,20 +68,20 @@ final class Switchovers {
         replacements.drafts().stream()
                 .filter(draft -> !replacements.isClosing(draft))
                 .forEach(draft -> abandonIfBroken(draft, broken));
-        Set<Long> settled = groups.stream()
+        Map<Long, Group> settled = new HashMap<>();
+        groups.stream()
                 .filter(Group::isSettled)
-                .flatMap(group -> group.views().stream())
-                .collect(Collectors.toSet());
-        settledAt.keySet().retainAll(settled);
+                .forEach(group -> group.views().forEach(view -> settled.put(view, group)));
+        progress.keepOnly(replacements.drafts().stream().map(ViewDef::id).collect(Collectors.toSet()));
         List<List<ViewDef>> due = replacements.switches().stream()
                 .filter(drafts -> drafts.stream()
-                        .allMatch(draft -> replacements.isClosing(draft) || settled.contains(draft.id())))
+                        .allMatch(draft -> replacements.isClosing(draft) || settled.containsKey(draft.id())))
                 .toList();
         if (!due.isEmpty()) {
             unanswered++;
             stores.describe(STATUS_TIMEOUT, statuses -> {
                 unanswered--;
-                due.forEach(drafts -> advance(drafts, statuses));
+                due.forEach(drafts -> advance(drafts, statuses, settled));
             });
         }
     }
@@ -100,7 +90,7 @@ final class Switchovers {
         stores.close();
     }
 
-    private void advance(List<ViewDef> drafts, Map<Long, ViewStatus> statuses) {
+    private void advance(List<ViewDef> drafts, Map<Long, ViewStatus> statuses, Map<Long, Group> settled) {
         Catalog catalog = state.catalog();
         List<Long> ids = drafts.stream().map(ViewDef::id).toList();
         List<ViewStatus> replaced = drafts.stream()
@@ -112,7 +102,11 @@ final class Switchovers {
             return;
         }
         if (!catalog.replacements().isClosing(drafts.getFirst())) {
-            if (drafts.stream().allMatch(draft -> isCurrent(draft, statuses.get(draft.id())))) {
+            // Each is asked about, so that their patience runs side by side.
+            long current = drafts.stream()
+                    .filter(draft -> isCurrent(draft, statuses.get(draft.id()), settled.get(draft.id())))
+                    .count();
+            if (current == drafts.size()) {
                 change(new CatalogChange.CloseViews(ids));
             }
         } else if (replaced.stream().allMatch(ViewStatus::closed)) {
@@ -121,15 +115,13 @@ final class Switchovers {
         }
     }
 
-    private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status) {
+    private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status, @Nullable Group group) {
         Moment published = status == null ? null : status.published();
         Moment latest = state.moments().latest(draft.sources());
-        if (published == null || latest == null) {
-            return false;
-        }
-        long since = settledAt.computeIfAbsent(draft.id(), _ -> latest.tickMicros());
-        long tolerance = published.tickMicros() - since > PATIENCE_MICROS ? KEEPING_UP_MICROS : CURRENT_MICROS;
-        return latest.tickMicros() - published.tickMicros() < tolerance
+        return published != null
+                && latest != null
+                && group != null
+                && progress.hasCaughtUp(draft.id(), published, latest, group.stepMicros())
                 && state.moments().latestTickMicros() - latest.tickMicros() < STALLED_MICROS;
     }
 

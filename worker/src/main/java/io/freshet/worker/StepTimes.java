@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.protocol.Work;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -7,10 +8,17 @@ import java.util.function.LongConsumer;
 
 /** Splits each step of a range into the time that it computed and the time that it waited for its peers. */
 final class StepTimes {
+    /** A step that takes this long leaves no room for a second between two readings. */
+    private static final long LONG_NANOS = Work.LOAD_PERIOD.toNanos() / 3;
+
     private final Env env;
     private final LongConsumer compute;
     private final LongConsumer exchange;
     private final LongArrayList durations = new LongArrayList();
+    /** The last two steps, whenever they ended. One that doesn't count is 0. */
+    private long lastNanos;
+
+    private long beforeLastNanos;
     private long markedAt;
     private long computing;
     private long inDataflow;
@@ -53,20 +61,28 @@ final class StepTimes {
 
     /** Ends a step. A first fill, or a step in which no source moved, would only distort the figures. */
     void endStep(boolean counts) {
+        beforeLastNanos = lastNanos;
+        lastNanos = counts ? computing + exchanging - Math.max(firstWait, 0) : 0;
         if (counts) {
             compute.accept(computing);
             exchange.accept(exchanging);
-            durations.add(computing + exchanging - Math.max(firstWait, 0));
+            durations.add(lastNanos);
         }
         computing = 0;
         exchanging = 0;
         firstWait = -1;
     }
 
-    /** The median of the steps since the last call, or 0 if they were too few to tell a huge step from the usual. */
+    /**
+     * The median of the steps since the last call. If they were too few to tell a huge step from the usual it is 0, unless
+     * that is because they are all long.
+     */
     long takeMedianNanos() {
         durations.unstableSort(null);
-        long median = durations.size() < 2 ? 0 : durations.getLong((durations.size() - 1) / 2);
+        long shorter = Math.min(lastNanos, beforeLastNanos);
+        long median = durations.size() >= 2
+                ? durations.getLong((durations.size() - 1) / 2)
+                : shorter >= LONG_NANOS ? shorter : 0;
         durations.clear();
         return median;
     }

@@ -1,5 +1,6 @@
 package io.freshet.controller.moments;
 
+import io.freshet.controller.protocol.Watch;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -91,9 +92,9 @@ public final class MomentClock {
         }
         Instant time = Instant.ofEpochSecond(timeMicros / 1_000_000);
         return gapMicros < 0
-                ? "the controller's clocks, which have been set back. now() is at " + time
+                ? Watch.CLOCKS + ", which have been set back. now() is at " + time
                         + ", and goes on at a tenth of its pace until they reach it." + WAY_OUT
-                : "the controller's clocks, which have leapt forward. now() is at " + time + ", and after "
+                : Watch.CLOCKS + ", which have leapt forward. now() is at " + time + ", and after "
                         + DOUBT_MICROS / 1_000_000
                         + " s goes on at twice its pace until it reaches them." + WAY_OUT;
     }

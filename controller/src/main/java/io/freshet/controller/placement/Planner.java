@@ -102,6 +102,7 @@ public final class Planner {
     private final class Round {
         private final Situation situation;
         private final FollowedTables followed;
+        private final Set<Long> drafts;
         private final List<Shortage> shortages = new ArrayList<>();
         private final List<Run> started = new ArrayList<>();
         private final List<Long> stopped = new ArrayList<>();
@@ -111,6 +112,9 @@ public final class Planner {
         Round(Situation situation) {
             this.situation = situation;
             this.followed = new FollowedTables(situation.catalog());
+            this.drafts = situation.catalog().replacements().drafts().stream()
+                    .map(ViewDef::id)
+                    .collect(Collectors.toSet());
             this.nextGroup = situation.nextGroup();
         }
 
@@ -232,7 +236,10 @@ public final class Planner {
             }
             List<Group> merged = isCalm() && now.compareTo(mergeAfter) >= 0
                     ? Regrouping.toMerge(
-                            groups.stream().filter(this::isMergeable).toList(), quiet)
+                            groups.stream()
+                                    .filter(group -> isMergeable(group) && isLasting(group))
+                                    .toList(),
+                            quiet)
                     : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
@@ -257,6 +264,12 @@ public final class Planner {
             return !group.isBroken()
                     && group.stepMicros() < SLOW_STEP_MICROS
                     && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
+        }
+
+        /** A merge would keep a draft from its switch for the time of another fill, and a retired definition is about to go. */
+        private boolean isLasting(Group group) {
+            return group.views().stream().noneMatch(drafts::contains)
+                    && !group.views().stream().allMatch(situation.catalog().replacements()::isRetired);
         }
 
         private boolean needsNewShards(Group group, Moment latest) {

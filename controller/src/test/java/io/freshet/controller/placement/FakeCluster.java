@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.Definitions;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
@@ -101,6 +102,11 @@ final class FakeCluster {
         catalog = catalog.apply(new CatalogChange.CreateView(view));
         planner.expect(List.of(view));
         planner.born(List.of(view));
+    }
+
+    void replaceView(long id, long draft) {
+        catalog = catalog.apply(Definitions.replacement(catalog.view(id).orElseThrow(), draft, "another query"));
+        planner.born(List.copyOf(catalog.replacements().drafts()));
     }
 
     void run(int ticks) {

@@ -49,6 +49,19 @@ class SlowViewsTest {
     }
 
     @Test
+    void aDraftIsFilledOnceHoweverLongItsSwitchTakes() {
+        cluster.createView(SLOW, 0);
+        cluster.run(100);
+        cluster.runsStarted = 0;
+
+        cluster.replaceView(SLOW, 20);
+        cluster.run(10 * FakeCluster.TICKS_A_SECOND);
+
+        assertThat(cluster.runsStarted).isEqualTo(2);
+        assertThat(cluster.groups()).hasSize(2).allMatch(Group::isSettled);
+    }
+
+    @Test
     void aWorkerDrainsThoughNoRunCanDrawLevelWithItsHolder() {
         cluster.createView(SLOW, 0);
         cluster.run(100);
