@@ -10,10 +10,13 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the controller's voters remember of clients' transactions: receipts, fates, and the series of ids given out. */
@@ -23,18 +26,20 @@ final class CatalogReceipts {
     /** Proof that a writer's request made this version of the catalog. */
     record Receipt(long writer, Stamp stamp, long version) {}
 
+    /** Before format 4, {@code lastRequests} stood for {@code replacements}. */
     record Image(
             List<Receipt> receipts,
             Fates.Image fates,
-            Map<Long, Long> replacements,
+            Map<Long, Long> lastRequests,
             long firstSeries,
-            long nextSeries) {}
+            long nextSeries,
+            @Nullable Map<Long, List<Long>> replacements) {}
 
     private final ReceiptBook<Receipt> book = new ReceiptBook<>();
     private final Fates fates = new Fates();
 
-    /** For a transaction that only replaces views, one of its requests. It has committed only if that succeeds. */
-    private final LinkedHashMap<Long, Long> replacements = new LinkedHashMap<>();
+    /** For a transaction that only replaces views, the requests that it left pending. It has committed only if they switch. */
+    private final LinkedHashMap<Long, List<Long>> replacements = new LinkedHashMap<>();
 
     private long firstSeries;
     private long nextSeries;
@@ -44,7 +49,8 @@ final class CatalogReceipts {
         if (image != null) {
             image.receipts().forEach(this::keep);
             fates.load(image.fates());
-            replacements.putAll(image.replacements());
+            image.lastRequests().forEach((transaction, request) -> replacements.put(transaction, List.of(request)));
+            replacements.putAll(Objects.requireNonNullElse(image.replacements(), Map.of()));
             firstSeries = image.firstSeries();
             nextSeries = image.nextSeries();
         }
@@ -72,16 +78,23 @@ final class CatalogReceipts {
                 : null;
     }
 
-    void issue(long writer, CatalogWrites.Change change, long version) {
-        keep(new Receipt(writer, change.stamp(), version));
+    void issue(long writer, CatalogWrites.Change change, Catalog after) {
+        keep(new Receipt(writer, change.stamp(), after.version()));
         if (change.known() == null) {
             return;
         }
         fates.commit(change.known());
-        if (!change.changes().isEmpty()
-                && change.changes().getLast() instanceof CatalogChange.ReplaceView(ViewDef request)
-                && change.changes().stream().allMatch(CatalogChange.ReplaceView.class::isInstance)) {
-            replacements.put(change.known().value(), request.id());
+        List<Long> pending = new ArrayList<>();
+        for (CatalogChange each : change.changes()) {
+            if (!(each instanceof CatalogChange.ReplaceView(ViewDef request))) {
+                return;
+            }
+            if (after.replacements().isPending(request.id())) {
+                pending.add(request.id());
+            }
+        }
+        if (!pending.isEmpty()) {
+            replacements.put(change.known().value(), pending);
             if (replacements.size() > MAX_REPLACEMENTS) {
                 replacements.pollFirstEntry();
             }
@@ -96,17 +109,22 @@ final class CatalogReceipts {
         if (transaction.series() < firstSeries || nextSeries == 0) {
             return Fate.FORGOTTEN;
         }
-        Long request = replacements.get(transaction.value());
-        if (request == null) {
+        List<Long> requests = replacements.get(transaction.value());
+        if (requests == null) {
             fates.bar(transaction);
             return fates.of(transaction);
         }
-        return catalog.replacements().isPending(request)
-                ? Fate.UNDECIDED
-                : catalog.replacements()
-                        .ending(request)
-                        .map(ending -> ending.error() == null ? Fate.COMMITTED : Fate.ABORTED)
-                        .orElse(Fate.FORGOTTEN);
+        if (requests.stream().anyMatch(catalog.replacements()::isPending)) {
+            return Fate.UNDECIDED;
+        }
+        // Those that switch end last, and so are forgotten last.
+        List<Replacements.Ending> endings = requests.stream()
+                .flatMap(request -> catalog.replacements().ending(request).stream())
+                .toList();
+        if (endings.isEmpty()) {
+            return Fate.FORGOTTEN;
+        }
+        return endings.stream().anyMatch(ending -> ending.error() == null) ? Fate.COMMITTED : Fate.ABORTED;
     }
 
     /** Gives the next series. The very first is {@code first}. */
@@ -119,7 +137,7 @@ final class CatalogReceipts {
     }
 
     Image image() {
-        return new Image(book.all(), fates.image(), replacements, firstSeries, nextSeries);
+        return new Image(book.all(), fates.image(), Map.of(), firstSeries, nextSeries, replacements);
     }
 
     private void keep(Receipt receipt) {

@@ -7,6 +7,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.placement.Run;
+import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.core.Frontier;
@@ -110,7 +111,7 @@ final class ControllerState {
         record Noted() implements Effect {}
     }
 
-    /** A checkpoint. Each version of the format is a case of its own. */
+    /** A piece of a checkpoint. Each version of the format is a case of its own. */
     private sealed interface Image {
         Codec<Image> CODEC = Codec.of(Image.class);
 
@@ -125,6 +126,10 @@ final class ControllerState {
                 Witness.@Nullable Image witness,
                 @Nullable List<Long> abortedTables)
                 implements Image {}
+
+        /** Since format 4, these come first. */
+        @Tag(2)
+        record Definitions(CatalogPieces.Piece piece) implements Image {}
     }
 
     private final Consumer<Membership> onMembership;
@@ -246,7 +251,7 @@ final class ControllerState {
                 ? new Effect.Answered(new CatalogWrites.Changed(change.stamp().id(), catalog.version()))
                 : changeCatalog(change.changes());
         if (!(effect instanceof Effect.CatalogRefused)) {
-            receipts.issue(writer, change, catalog.version());
+            receipts.issue(writer, change, catalog);
         }
         return effect;
     }
@@ -302,8 +307,9 @@ final class ControllerState {
     }
 
     Checkpoint checkpoint() {
-        return Checkpoint.of(Image.CODEC.encode(new Image.V1(
-                catalog.snapshot(),
+        CatalogPieces definitions = new CatalogPieces(catalog);
+        Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V1(
+                definitions.rest(),
                 moments.image(),
                 placement,
                 membership,
@@ -311,13 +317,18 @@ final class ControllerState {
                 unfreedTables,
                 witness.image(),
                 List.copyOf(abortedTables))));
+        return () -> definitions.hasNext()
+                ? Image.CODEC.encode(new Image.Definitions(definitions.next()))
+                : rest.nextPiece();
     }
 
     Restore restore() {
-        return piece -> {
-            switch (Image.CODEC.decode(piece)) {
+        CatalogPieces.Assembly definitions = new CatalogPieces.Assembly();
+        return bytes -> {
+            switch (Image.CODEC.decode(bytes)) {
+                case Image.Definitions(CatalogPieces.Piece piece) -> definitions.add(piece);
                 case Image.V1 image -> {
-                    catalog = Catalog.of(image.catalog());
+                    catalog = definitions.finish(image.catalog());
                     moments = new MomentLog(image.moments());
                     placement = image.placement();
                     receipts = new CatalogReceipts(image.receipts());

@@ -7,6 +7,7 @@ import io.freshet.controller.placement.Planner;
 import io.freshet.controller.placement.Situation;
 import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.Workers;
+import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
@@ -49,7 +50,11 @@ final class LeadershipRehearsal {
 
     private static void rehearse(Catalog catalog, Placement placement, ClusterConfig config) {
         for (int round = 0; round < ROUNDS; round++) {
-            Watch.PROTOCOL.replies().encode(new Watch.WholeCatalog(catalog.snapshot()));
+            CatalogPieces pieces = new CatalogPieces(catalog);
+            while (pieces.hasNext()) {
+                Watch.PROTOCOL.replies().encode(new Watch.Definitions(pieces.next()));
+            }
+            Watch.PROTOCOL.replies().encode(new Watch.RestOfCatalog(pieces.rest()));
             Workers workers = new Workers(0, PERIOD, PERIOD);
             List<Group> groups = Group.all(placement, catalog, workers);
             new Succession().tick(groups, PERIOD);

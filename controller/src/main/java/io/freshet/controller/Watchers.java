@@ -29,7 +29,7 @@ final class Watchers {
     private final ControllerState state;
     private final MomentFinder finder;
     private final LongSupplier tickMicros;
-    private final Set<Link<Watch.Event>> links = new LinkedHashSet<>();
+    private final Set<WatchFeed> feeds = new LinkedHashSet<>();
     private final Timer ticker;
     private final CatalogSpread spread;
     private final Setbacks setbacks = new Setbacks();
@@ -49,6 +49,8 @@ final class Watchers {
 
     Link.Listener<Watch.Request> accept(Link<Watch.Event> link) {
         return new Link.Listener<>() {
+            private @Nullable WatchFeed feed;
+
             @Override
             public void onMessage(Watch.Request request) {
                 if (request instanceof Watch.Seen(long version)) {
@@ -56,16 +58,17 @@ final class Watchers {
                     return;
                 }
                 spread.seen(link, 0);
-                links.add(link);
-                link.send(new Watch.WholeCatalog(state.catalog().snapshot()));
-                link.send(new Watch.Members(state.membership()));
-                link.send(described);
-                link.send(pulse());
+                feed = new WatchFeed(link, state.catalog());
+                feeds.add(feed);
+                List.of(new Watch.Members(state.membership()), described, pulse())
+                        .forEach(feed::send);
             }
 
             @Override
-            public void onClosed() {
-                links.remove(link);
+            public void onWritable() {
+                if (feed != null) {
+                    feed.pump();
+                }
             }
         };
     }
@@ -141,15 +144,8 @@ final class Watchers {
         return new Watch.Pulse(tickMicros.getAsLong(), state.moments().heads().withoutTime());
     }
 
-    /** A gateway that has stopped reading is dropped rather than buffered for. It starts afresh when it is back. */
     private void broadcast(Watch.Event event) {
-        for (Link<Watch.Event> link : List.copyOf(links)) {
-            if (link.isWritable()) {
-                link.send(event);
-            } else {
-                links.remove(link);
-                link.close();
-            }
-        }
+        feeds.removeIf(feed -> !feed.isOpen());
+        feeds.forEach(feed -> feed.send(event));
     }
 }

@@ -45,6 +45,7 @@ public final class StoreNode implements Node {
         this.env = env;
         this.limits = History.Limits.of(env.config());
         this.steps = env.metrics().counter("freshet.store.steps");
+        InheritedFolder.emptyIfCramped(env);
         RestoreMarks.forkHistory(env.disk());
         this.restoreMarks = RestoreMarks.read(env.disk());
         this.shard = new Shard(limits, machine);

@@ -11,6 +11,7 @@ import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
+import io.freshet.consensus.storage.MemberFiles;
 import io.freshet.core.Check;
 import io.freshet.core.Heap;
 import io.freshet.runtime.Env;
@@ -81,7 +82,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         var _ = storage.watch(machine);
         this.applier = new Applier<>(env, machine, storage, events);
         this.ledger = new Ledger(env, settings.segmentBytes(), applier::enqueue);
-        CheckpointLog checkpoints = new CheckpointLog(env, "raft/checkpoints", settings.segmentBytes());
+        CheckpointLog checkpoints = new CheckpointLog(env, MemberFiles.CHECKPOINTS, settings.segmentBytes());
         this.folder = new OwnFolder(env, ledger, checkpoints);
         this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger, folder::noteLoss);
         this.checkpointer = new Checkpointer(env, recovery, settings.checkpointBytes());

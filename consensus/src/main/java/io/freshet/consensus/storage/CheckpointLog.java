@@ -87,7 +87,7 @@ public final class CheckpointLog {
     public CheckpointLog(Env env, String folder, int segmentBytes) {
         this.env = env;
         this.log = SegmentLog.open(env, folder, segmentBytes);
-        this.files = new CheckpointFiles(env, folder + "/maps");
+        this.files = new CheckpointFiles(env, folder + MemberFiles.MAPS);
         this.draftId = env.random().nextLong();
     }
 

@@ -68,8 +68,8 @@ public final class Ledger {
 
     /** Opens the files. The ledger is of no use until {@link #loadBallot} and {@link #rewind} have been called. */
     public Ledger(Env env, int segmentBytes, Consumer<LogEntry> onCommit) {
-        this.ballots = new Tracked(SegmentLog.open(env, "raft/ballots", BALLOT_SEGMENT_BYTES));
-        this.entries = new Tracked(SegmentLog.open(env, "raft/entries", segmentBytes));
+        this.ballots = new Tracked(SegmentLog.open(env, MemberFiles.BALLOTS, BALLOT_SEGMENT_BYTES));
+        this.entries = new Tracked(SegmentLog.open(env, MemberFiles.ENTRIES, segmentBytes));
         this.onCommit = onCommit;
         this.isRecomputable = env.self().role() == Role.STORE;
         this.ballot = new Ballot(env.self().group(), 0, null, 0);

@@ -1,5 +1,7 @@
 package io.freshet.controller.client;
 
+import io.freshet.controller.protocol.CatalogPieces;
+import io.freshet.core.Heap;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.CodecException;
 import io.freshet.plan.Catalog;
@@ -28,6 +30,9 @@ final class CatalogCache {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);
     private static final String FILE = "catalog.v2";
     private static final String DRAFT = FILE + ".tmp";
+    /** Saving or loading takes several times the catalog's size. Only an earlier release can have let one grow past this. */
+    private static final long MOST_BYTES = Math.max(48 << 20, Heap.BYTES / 8);
+
     private static final Duration SAVE_DELAY = Duration.ofMillis(200);
     private static final Codec<Catalog.Snapshot> SNAPSHOT = Codec.of(Catalog.Snapshot.class);
     private static final Codec<Saved> SAVED = Codec.of(Saved.class);
@@ -103,6 +108,9 @@ final class CatalogCache {
     }
 
     private void save(Catalog catalog) {
+        if (isTooBig(catalog)) {
+            return;
+        }
         byte[] snapshot = SNAPSHOT.encode(catalog.snapshot());
         try (DiskFile file = env.disk().open(DRAFT)) {
             file.truncate(0);
@@ -114,6 +122,15 @@ final class CatalogCache {
         }
     }
 
+    private static boolean isTooBig(Catalog catalog) {
+        CatalogPieces pieces = new CatalogPieces(catalog);
+        long bytes = 0;
+        while (bytes <= MOST_BYTES && pieces.hasNext()) {
+            bytes += pieces.next().byteSize();
+        }
+        return bytes > MOST_BYTES;
+    }
+
     /** A command has no folder of its own, and must leave nothing in the user's. */
     private static boolean hasFolder(Env env) {
         return env.self().role() != Role.TOOL;
@@ -122,6 +139,9 @@ final class CatalogCache {
     private static Optional<Catalog> load(Env env) {
         if (hasFolder(env) && env.disk().exists(FILE)) {
             try (DiskFile file = env.disk().open(FILE)) {
+                if (file.size() > MOST_BYTES) {
+                    return Optional.empty();
+                }
                 Saved saved = SAVED.decode(file.read(0, Math.toIntExact(file.size())));
                 if (saved.checksum() == checksum(env, saved.snapshot())) {
                     return Optional.of(Catalog.of(SNAPSHOT.decode(saved.snapshot())));

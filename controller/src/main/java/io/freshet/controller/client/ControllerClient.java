@@ -6,6 +6,7 @@ import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.load.ViewLoad;
+import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.controller.protocol.ControllerCalls.Request;
@@ -263,8 +264,11 @@ public final class ControllerClient {
     }
 
     private final class Watcher implements LeaderLink.Listener<Watch.Event> {
+        private CatalogPieces.Assembly arriving = new CatalogPieces.Assembly();
+
         @Override
         public void onConnected(String leader) {
+            arriving = new CatalogPieces.Assembly();
             clock.leaderChanged();
             watch.send(new Watch.Start());
         }
@@ -273,7 +277,11 @@ public final class ControllerClient {
         public void onMessage(Watch.Event event) {
             switch (event) {
                 case Watch.Members members -> env.current().adopt(members.membership());
-                case Watch.WholeCatalog whole -> adopt(Catalog.of(whole.catalog()));
+                case Watch.Definitions definitions -> arriving.add(definitions.piece());
+                case Watch.RestOfCatalog(Catalog.Snapshot rest) -> {
+                    adopt(arriving.finish(rest));
+                    arriving = new CatalogPieces.Assembly();
+                }
                 case Watch.CatalogChanged changed -> adopt(cache.current().apply(changed.changes()));
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The stream that keeps a gateway's picture of the cluster up to date. */
 public final class Watch {
     public static final Protocol<Request, Event> PROTOCOL =
-            Protocol.of("controller/watch", 2, Request.class, Event.class);
+            Protocol.of("controller/watch", 3, Request.class, Event.class);
 
     /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
     public static final String OVERRUN = "its workers, which can't keep up with the writes";
@@ -34,9 +34,13 @@ public final class Watch {
 
     public sealed interface Event {}
 
-    /** The first event of a session. */
+    /** A session starts with these. */
+    @Tag(6)
+    public record Definitions(CatalogPieces.Piece piece) implements Event {}
+
+    /** Completes the catalog that the {@link Definitions} began. */
     @Tag(1)
-    public record WholeCatalog(Catalog.Snapshot catalog) implements Event {}
+    public record RestOfCatalog(Catalog.Snapshot rest) implements Event {}
 
     /** The changes that make the catalog's next version. */
     @Tag(2)

@@ -3,7 +3,9 @@ package io.freshet.e2e.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.disk.Inheritance;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.Simulation;
 import java.util.List;
@@ -75,6 +77,27 @@ class OversizeSimulationTest {
         disks.forEach(disk -> disk.setCapacity(Long.MAX_VALUE));
         sim.runFor(ofSeconds(35));
         assertThat(run("SELECT count(*) FROM padded")).isEqualTo("2000");
+    }
+
+    @Test
+    void aShardWhoseDisksAnEarlierReleaseFilledStartsAndTakesADrop() {
+        run("CREATE MATERIALIZED VIEW padded AS SELECT id, repeat('x', 2000) FROM a.docs");
+        run("INSERT INTO a.docs SELECT generate_series(1, 2000)");
+        sim.runFor(ofSeconds(5));
+        for (String store : sim.config().names(Role.STORE)) {
+            sim.node(store).kill();
+            SimDisk disk = sim.node(store).disk();
+            ReplicatedGroup.leaveHistory(disk);
+            Inheritance.mark(disk);
+            disk.setCapacity(Math.max(disk.usedBytes(), RESERVE_BYTES / 2));
+        }
+        sim.config().names(Role.STORE).forEach(store -> sim.node(store).restart());
+
+        run("DROP MATERIALIZED VIEW padded");
+        run("INSERT INTO a.docs VALUES (0)");
+        sim.runFor(ofSeconds(5));
+        assertNeighbourSoonCounts(2001);
+        assertThat(scenario.areVotersReady()).isTrue();
     }
 
     @Test

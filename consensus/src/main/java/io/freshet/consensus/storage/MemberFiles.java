@@ -1,0 +1,36 @@
+package io.freshet.consensus.storage;
+
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskFile;
+import java.util.List;
+
+/** Where a member keeps its data, and what can be done with that before it starts. */
+public final class MemberFiles {
+    public static final String CHECKPOINTS = "raft/checkpoints";
+    static final String ENTRIES = "raft/entries";
+    static final String BALLOTS = "raft/ballots";
+    static final String MAPS = "/maps";
+
+    private MemberFiles() {}
+
+    public static long byteSize(Disk disk) {
+        long bytes = 0;
+        for (String path : paths(disk)) {
+            try (DiskFile file = disk.open(path)) {
+                bytes += file.size();
+            }
+        }
+        return bytes;
+    }
+
+    /** Durably deletes it all, and needs no room for that. A crash meanwhile leaves what looks like a damaged folder. */
+    public static void erase(Disk disk) {
+        paths(disk).forEach(disk::delete);
+    }
+
+    private static List<String> paths(Disk disk) {
+        return List.of(CHECKPOINTS, CHECKPOINTS + MAPS, ENTRIES, BALLOTS).stream()
+                .flatMap(folder -> disk.list(folder).stream().map(name -> folder + "/" + name))
+                .toList();
+    }
+}

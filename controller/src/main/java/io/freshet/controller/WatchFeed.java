@@ -1,0 +1,50 @@
+package io.freshet.controller;
+
+import io.freshet.controller.protocol.CatalogPieces;
+import io.freshet.controller.protocol.Watch;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.net.Link;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One gateway's stream: the catalog, as fast as its link takes it, and then each event in turn. */
+final class WatchFeed {
+    /** A gateway that takes nothing for this many pulses, or falls this many events behind, starts afresh when it is back. */
+    private static final int MOST_STALLED_PULSES = 100;
+
+    private static final int MOST_WAITING = 1000;
+
+    private final Link<Watch.Event> link;
+    private final CatalogPieces pieces;
+    private final Deque<Watch.Event> waiting = new ArrayDeque<>();
+    private int stalledPulses;
+
+    WatchFeed(Link<Watch.Event> link, Catalog catalog) {
+        this.link = link;
+        this.pieces = new CatalogPieces(catalog);
+        waiting.add(new Watch.RestOfCatalog(pieces.rest()));
+    }
+
+    boolean isOpen() {
+        return link.isOpen();
+    }
+
+    void send(Watch.Event event) {
+        if (!(event instanceof Watch.CatalogChanged)) {
+            waiting.removeIf(event.getClass()::isInstance);
+        }
+        waiting.add(event);
+        stalledPulses += event instanceof Watch.Pulse ? 1 : 0;
+        pump();
+        if (stalledPulses > MOST_STALLED_PULSES || waiting.size() > MOST_WAITING) {
+            link.close();
+        }
+    }
+
+    void pump() {
+        while (link.isWritable() && !waiting.isEmpty()) {
+            stalledPulses = 0;
+            link.send(pieces.hasNext() ? new Watch.Definitions(pieces.next()) : waiting.remove());
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.freshet.controller;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.Restore;
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A catalog is never encoded whole. */
+class BigCatalogTest {
+    private static final int DEFINITION_BYTES = 600_000;
+
+    private final List<CatalogChange> changes = new ArrayList<>();
+
+    BigCatalogTest() {
+        changes.add(new CatalogChange.CreateTable(Definitions.table(1)));
+        for (int id = 10; id < 20; id++) {
+            changes.add(new CatalogChange.CreateView(Definitions.view(id, "v" + id, "x".repeat(DEFINITION_BYTES))));
+        }
+    }
+
+    @Test
+    void itIsCheckpointedInPieces() {
+        ControllerState state = new ControllerState(List.of("a"), _ -> {});
+        state.apply(new ControllerState.Command.ChangeCatalog(changes));
+        state.apply(new ControllerState.Command.ChangeCatalog(
+                List.of(Definitions.replacement(state.catalog().view("v10").orElseThrow(), 30, "new"))));
+
+        ControllerState copy = new ControllerState(List.of("a"), _ -> {});
+        Checkpoint checkpoint = state.checkpoint();
+        Restore restore = copy.restore();
+        for (byte[] piece; (piece = checkpoint.nextPiece()) != null; ) {
+            assertThat(piece.length).isLessThan(3 * DEFINITION_BYTES);
+            restore.accept(piece);
+        }
+        assertThat(copy.catalog().replacements().drafts()).hasSize(1);
+        assertThat(copy.catalog().snapshot().equals(state.catalog().snapshot())).isTrue();
+    }
+
+    @Test
+    void itReachesAGatewayOverASlowLinkAndChangesFollowIt() {
+        Simulation sim = new Simulation(1, SimClusters.of(List.of("a"), 1, 1, 1));
+        sim.config().names(Role.CONTROLLER).forEach(voter -> sim.node(voter).start(ControllerNode::start));
+        ControllerClient writer = new ControllerClient(sim.tool("writer"), _ -> {});
+        CompletableFuture<Catalog> made = writer.changeCatalog(changes);
+        sim.runUntil(made::isDone);
+
+        sim.network().setWindow(1 << 20);
+        sim.network().setDelay(ofMillis(40), ofMillis(50));
+        List<Integer> sizes = new ArrayList<>();
+        var _ = new ControllerClient(
+                sim.tool("late"), catalog -> sizes.add(catalog.views().size()));
+        sim.runFor(ofMillis(250));
+        var _ = writer.changeCatalog(List.of(new CatalogChange.DropView(10)));
+        sim.runFor(ofSeconds(3));
+
+        assertThat(sizes).containsExactly(10, 9);
+    }
+}

@@ -1,0 +1,71 @@
+package io.freshet.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.ControllerState.Effect;
+import io.freshet.controller.protocol.CatalogWrites;
+import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A transaction that only replaces views has committed if they switch. */
+class ReplacementFatesTest {
+    private static final TransactionId TRANSACTION = TransactionId.of(1, 1);
+
+    private final ControllerState state = new ControllerState(List.of("a"), _ -> {});
+
+    ReplacementFatesTest() {
+        state.apply(new Command.NewSeries(1));
+        change(new CatalogChange.CreateTable(Definitions.table(1)));
+        change(new CatalogChange.CreateView(Definitions.view(10, "first", "old")));
+        change(new CatalogChange.CreateView(Definitions.view(11, "second", "old")));
+    }
+
+    @Test
+    void aReplacementThatChangesNothingDecidesNothing() {
+        commit(Definitions.replacement(view("first"), 20, "new"), Definitions.replacement(view("second"), 21, "old"));
+        assertThat(fate()).isEqualTo(Fate.UNDECIDED);
+
+        change(new CatalogChange.AbandonDrafts(20, new SqlError(SqlState.QUERY_CANCELED, "cancelled")));
+        assertThat(fate()).isEqualTo(Fate.ABORTED);
+    }
+
+    @Test
+    void itIsNotAbortedWhileOneOfItsViewsMayStillSwitch() {
+        commit(Definitions.replacement(view("first"), 20, "new"), Definitions.replacement(view("second"), 21, "new"));
+        change(new CatalogChange.DropView(11));
+        assertThat(fate()).isEqualTo(Fate.UNDECIDED);
+
+        List<Long> drafts = state.catalog().replacements().drafts().stream()
+                .map(ViewDef::id)
+                .toList();
+        change(new CatalogChange.CloseViews(drafts));
+        state.apply(new Command.SwitchViews(drafts));
+        assertThat(fate()).isEqualTo(Fate.COMMITTED);
+    }
+
+    private ViewDef view(String name) {
+        return state.catalog().view(name).orElseThrow();
+    }
+
+    private void commit(CatalogChange... changes) {
+        Stamp stamp = new Stamp(0, 0, Stamp.Attempt.FIRST);
+        state.apply(new Command.WriteCatalog(1, new CatalogWrites.Change(stamp, List.of(changes), TRANSACTION)));
+    }
+
+    private void change(CatalogChange change) {
+        assertThat(state.apply(new Command.ChangeCatalog(List.of(change)))).isInstanceOf(Effect.CatalogChanged.class);
+    }
+
+    private Fate fate() {
+        return ((ControllerCalls.Decided) ((Effect.Told) state.apply(new Command.Decide(TRANSACTION))).reply()).fate();
+    }
+}
