@@ -277,7 +277,7 @@ final class Leadership {
 
     /** Keeps views from being placed until there is a moment that holds every commit made before now. */
     private void awaitBirth(List<ViewDef> views, Runnable then) {
-        planner.expect(views);
+        planner.expect(views, clock.tickMicros());
         finder.takeFresh(_ -> {
             planner.born(views);
             then.run();

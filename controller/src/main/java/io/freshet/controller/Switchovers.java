@@ -14,6 +14,7 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.StoreInspector;
 import io.freshet.store.ViewStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -81,7 +82,7 @@ final class Switchovers {
             unanswered++;
             stores.describe(STATUS_TIMEOUT, statuses -> {
                 unanswered--;
-                due.forEach(drafts -> advance(drafts, statuses, settled));
+                advance(due, statuses, settled);
             });
         }
     }
@@ -90,28 +91,39 @@ final class Switchovers {
         stores.close();
     }
 
-    private void advance(List<ViewDef> drafts, Map<Long, ViewStatus> statuses, Map<Long, Group> settled) {
+    /** Each change costs as much as the catalog is big, so all the switches that can take a step take it together. */
+    private void advance(List<List<ViewDef>> due, Map<Long, ViewStatus> statuses, Map<Long, Group> settled) {
         Catalog catalog = state.catalog();
-        List<Long> ids = drafts.stream().map(ViewDef::id).toList();
-        List<ViewStatus> replaced = drafts.stream()
-                .flatMap(draft -> catalog.viewOfRelation(draft.relation()).stream())
-                .map(view -> statuses.get(view.id()))
-                .filter(Objects::nonNull)
-                .toList();
-        if (replaced.size() < drafts.size()) {
-            return;
-        }
-        if (!catalog.replacements().isClosing(drafts.getFirst())) {
-            // Each is asked about, so that their patience runs side by side.
-            long current = drafts.stream()
-                    .filter(draft -> isCurrent(draft, statuses.get(draft.id()), settled.get(draft.id())))
-                    .count();
-            if (current == drafts.size()) {
-                change(new CatalogChange.CloseViews(ids));
+        List<List<Long>> toClose = new ArrayList<>();
+        List<Long> toSwitch = new ArrayList<>();
+        for (List<ViewDef> drafts : due) {
+            List<Long> ids = drafts.stream().map(ViewDef::id).toList();
+            List<ViewStatus> replaced = drafts.stream()
+                    .flatMap(draft -> catalog.viewOfRelation(draft.relation()).stream())
+                    .map(view -> statuses.get(view.id()))
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (replaced.size() < drafts.size()) {
+                continue;
             }
-        } else if (replaced.stream().allMatch(ViewStatus::closed)) {
-            LOG.info("Switching {} views to their new definitions", ids.size());
-            submit(new Command.SwitchViews(ids));
+            if (!catalog.replacements().isClosing(drafts.getFirst())) {
+                // Each is asked about, so that their patience runs side by side.
+                long current = drafts.stream()
+                        .filter(draft -> isCurrent(draft, statuses.get(draft.id()), settled.get(draft.id())))
+                        .count();
+                if (current == drafts.size()) {
+                    toClose.add(ids);
+                }
+            } else if (replaced.stream().allMatch(ViewStatus::closed)) {
+                toSwitch.addAll(ids);
+            }
+        }
+        if (!toClose.isEmpty()) {
+            change(new CatalogChange.CloseSwitches(toClose));
+        }
+        if (!toSwitch.isEmpty()) {
+            LOG.info("Switching {} views to their new definitions", toSwitch.size());
+            submit(new Command.SwitchViews(toSwitch));
         }
     }
 

@@ -81,7 +81,7 @@ public sealed interface CatalogChange {
     @Tag(21)
     record ReplaceAllOrNone() implements Replacing {}
 
-    /** Asks for a new plan of an outdated view, unless the definition that it was made from is gone or being replaced. */
+    /** Asks for a new plan of an outdated view, unless the definition that it was made from is gone or being replaced. It waits for no other request of its batch. */
     @Tag(14)
     record RenewView(Replanned renewed) implements Replacing {}
 
@@ -92,6 +92,10 @@ public sealed interface CatalogChange {
     /** Tells the stores to show no more of the definitions that these drafts replace, if they are one whole switch. */
     @Tag(16)
     record CloseViews(List<Long> drafts) implements Replacing {}
+
+    /** As many {@link CloseViews} at the cost of one, since an upgrade replaces every view. */
+    @Tag(30)
+    record CloseSwitches(List<List<Long>> switches) implements Replacing {}
 
     /**
      * Gives closing drafts their views' names.

@@ -199,7 +199,8 @@ final class CatalogEdit {
                         || next.replacements.draftOf(view).isPresent()) {
                     throw changedMeanwhile("materialized view " + view.name());
                 }
-                replace(new CatalogChange.ReplaceView(view));
+                requireTables(view);
+                next.replacements.request(view, -view.id());
             }
             case CatalogChange.ReplaceView(ViewDef view) -> {
                 requireTables(view);
@@ -207,7 +208,8 @@ final class CatalogEdit {
             }
             case CatalogChange.ReplaceAllOrNone _ -> next.replacements.tie(next.version());
             case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
-            case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(drafts);
+            case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(List.of(drafts));
+            case CatalogChange.CloseSwitches(List<List<Long>> switches) -> next.replacements.close(switches);
             case CatalogChange.SwitchViews change -> next.replacements.complete(change);
             case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(id);
         }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class Replacements {
     private ViewNames drafts;
 
     /**
-     * A definition that was asked for. Those of one {@code batch} came from one transaction.
+     * A definition that was asked for. Those of one {@code batch} came from one transaction. A renewal is a batch of its own.
      *
      * @param tied whether it is given up with any other of its batch. Earlier releases stored nothing, which is false.
      */
@@ -237,13 +238,12 @@ public final class Replacements {
         }
     }
 
-    void close(List<Long> ids) {
-        Set<Long> meant = new HashSet<>(ids);
-        if (switches().stream()
-                .anyMatch(members -> members.size() == meant.size()
-                        && members.stream().map(ViewDef::id).allMatch(meant::contains))) {
-            closing.addAll(ids);
-        }
+    /** Closes those of these sets of drafts that are one whole switch. */
+    void close(List<List<Long>> meant) {
+        Set<Set<Long>> whole = switches().stream()
+                .map(members -> members.stream().map(ViewDef::id).collect(Collectors.toSet()))
+                .collect(Collectors.toSet());
+        meant.stream().filter(ids -> whole.contains(new HashSet<>(ids))).forEach(closing::addAll);
     }
 
     void complete(CatalogChange.SwitchViews change) {

@@ -54,7 +54,8 @@ public final class MomentClock {
         return Math.abs(gapMicros) > LEAP_MICROS;
     }
 
-    long tickMicros() {
+    /** The monotonic clock that moments are stamped with. */
+    public long tickMicros() {
         return tickMicros.getAsLong();
     }
 

@@ -20,26 +20,37 @@ final class Births {
     private record Birth(Moment moment, Duration at) {}
 
     private final Set<Long> unborn = new HashSet<>();
+    /** The tick at which each view was created. An earlier moment may lack a commit that had been acknowledged by then. */
+    private final Map<Long, Long> createdAt = new HashMap<>();
+
     private final Map<Long, Birth> births = new HashMap<>();
 
-    void expect(long view) {
+    void expect(long view, long tickMicros) {
         unborn.add(view);
+        createdAt.put(view, tickMicros);
     }
 
-    boolean isExpected(long view) {
-        return unborn.contains(view);
+    /** Whether the view may start at the latest moment of its sources, which is old if one of them is out of reach. */
+    boolean mayStartAt(long view, Moment latest) {
+        return !unborn.contains(view) && latest.tickMicros() >= createdAt.getOrDefault(view, Long.MIN_VALUE);
     }
 
     /** The view exists as of this moment, which is null if its sources have had none. */
     void born(long view, @Nullable Moment moment, Duration now) {
         unborn.remove(view);
-        if (moment != null) {
+        if (moment != null && mayStartAt(view, moment)) {
             births.put(view, new Birth(moment, now));
         }
     }
 
     void forgetIf(Predicate<Long> isDone) {
         births.keySet().removeIf(isDone);
+        createdAt.keySet().removeIf(isDone);
+    }
+
+    /** These have had their first runs. */
+    void placed(Set<Long> views) {
+        createdAt.keySet().removeIf(views::contains);
     }
 
     /** How many views were created in the last second. */

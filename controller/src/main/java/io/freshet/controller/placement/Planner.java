@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +33,6 @@ public final class Planner {
     /** A run from a checkpoint has the processors to itself for this long. Then a fill races it, in case it has far to go. */
     private static final Duration HEAD_START = Duration.ofSeconds(15);
 
-    private static final Duration RETRY_BROKEN = Duration.ofSeconds(30);
-    private static final Duration LONGEST_REST = Duration.ofMinutes(5);
-    private static final int RESTS_PER_TRY = 4;
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
     private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
@@ -49,7 +45,7 @@ public final class Planner {
     private final RandomGenerator random;
     private final Births births = new Births();
     private final Map<Long, Duration> startedAt = new HashMap<>();
-    private final Map<Long, Duration> retries = new HashMap<>();
+    private final Rests rests = new Rests();
     private final Set<Long> knownEvicted = new HashSet<>();
     private final Handovers handovers = new Handovers();
     private final Rebalancer rebalancer;
@@ -78,9 +74,9 @@ public final class Planner {
         now = now.plus(elapsed);
     }
 
-    /** Holds new views back until {@link #born}. */
-    public void expect(List<ViewDef> views) {
-        views.forEach(view -> births.expect(view.id()));
+    /** Holds new views back until {@link #born}, and until their sources have a moment from this tick or later. */
+    public void expect(List<ViewDef> views, long tickMicros) {
+        views.forEach(view -> births.expect(view.id(), tickMicros));
         catalogChangedAt = now;
     }
 
@@ -130,6 +126,7 @@ public final class Planner {
                     placed.addAll(group.views());
                 }
             }
+            births.placed(placed);
             births.forgetIf(view ->
                     isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(births.waited(view, now))));
             situation.groups().forEach(group -> rehouse(group, placed));
@@ -176,9 +173,8 @@ public final class Planner {
             int count = 0;
             Duration longest = Duration.ZERO;
             for (ViewDef view : situation.catalog().runningViews()) {
-                if (!placed.contains(view.id())
-                        && !births.isExpected(view.id())
-                        && isReadyAt(view, moments.latest(view.sources()))) {
+                Moment latest = placed.contains(view.id()) ? null : moments.latest(view.sources());
+                if (latest != null && births.mayStartAt(view.id(), latest) && isReadyAt(view, latest)) {
                     bySources
                             .computeIfAbsent(view.sources(), _ -> new ArrayList<>())
                             .add(view.id());
@@ -194,8 +190,8 @@ public final class Planner {
         }
 
         /** A table of PostgreSQL's that was copied late has no contents at the moments before that. */
-        private boolean isReadyAt(ViewDef view, @Nullable Moment moment) {
-            return moment == null || followed.unreadyAt(view, moment.frontier()).isEmpty();
+        private boolean isReadyAt(ViewDef view, Moment moment) {
+            return followed.unreadyAt(view, moment.frontier()).isEmpty();
         }
 
         /** New views get a side group, which takes in any other that is young and still filling. */
@@ -291,17 +287,8 @@ public final class Planner {
                 startGroup(views.subList(views.size() / 2, views.size()), latest);
                 // The group may only have been too big, and merging its halves would break it again.
                 mergeAfter = now.plus(MERGE_AFTER_BREAK);
-            } else {
-                // It rests for several times as long as the try took, so that a hopeless view costs the others little.
-                Duration rest = Duration.ofMillis(Math.clamp(
-                        RESTS_PER_TRY * age(group.members().getLast().run()).toMillis(),
-                        RETRY_BROKEN.toMillis(),
-                        LONGEST_REST.toMillis()));
-                Duration retryAt = retries.computeIfAbsent(group.id(), _ -> now.plus(rest));
-                if (now.compareTo(retryAt) >= 0) {
-                    retries.remove(group.id());
-                    startGroup(views, latest);
-                }
+            } else if (rests.isOver(group.id(), age(group.members().getLast().run()), now)) {
+                startGroup(views, latest);
             }
         }
 

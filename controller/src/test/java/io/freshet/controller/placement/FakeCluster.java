@@ -100,7 +100,7 @@ final class FakeCluster {
         ViewDef view =
                 new ViewDef(id, "v" + id, "", COLUMNS, new Plan.TableScan(table(source)), List.of(SOURCES.get(source)));
         catalog = catalog.apply(new CatalogChange.CreateView(view));
-        planner.expect(List.of(view));
+        planner.expect(List.of(view), 0);
         planner.born(List.of(view));
     }
 

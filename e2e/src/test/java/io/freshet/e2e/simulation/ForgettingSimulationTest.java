@@ -123,6 +123,18 @@ class ForgettingSimulationTest {
     }
 
     @Test
+    void aViewThatIsCreatedWhileItsSourceIsCutOffWaitsForTheCommitsBeforeIt() {
+        sim.network().cut((from, to) -> from.startsWith("controller") && to.startsWith("a-"));
+        sql.run("INSERT INTO a.ids VALUES (100)");
+        sql.run("CREATE MATERIALIZED VIEW highest AS SELECT max(id) FROM a.ids");
+        sim.runFor(ofSeconds(2));
+        assertThat(waitingFor("highest")).startsWith("source a");
+
+        sim.after(ofSeconds(1), sim.network()::heal);
+        assertThat(sql.run("SELECT * FROM highest")).isEqualTo("100");
+    }
+
+    @Test
     void aShardWhoseEveryCheckpointIsDamagedStartsEmpty() {
         insert(200);
         for (SimNode store : stores) {

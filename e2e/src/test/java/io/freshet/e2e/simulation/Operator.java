@@ -71,7 +71,7 @@ final class Operator {
         }
     }
 
-    private void change(Membership.Change change) {
+    void change(Membership.Change change) {
         unanswered++;
         var _ = controller.changeMembership(change).whenComplete((_, _) -> unanswered--);
     }

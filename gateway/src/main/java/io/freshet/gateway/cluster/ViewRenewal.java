@@ -9,10 +9,14 @@ import io.freshet.runtime.Env;
 import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +32,10 @@ public final class ViewRenewal {
     private static final Duration RETRY = Duration.ofSeconds(2);
 
     /** Planning takes milliseconds, and the loop has other work. */
-    private static final int SETS_AT_A_TIME = 10;
+    private static final Duration PLANNING = Duration.ofMillis(100);
+
+    /** A change costs the controller as much as the catalog is big, so one is under way at a time, with many sets. */
+    private static final int SETS_AT_A_TIME = 200;
 
     private final Env env;
     private final ControllerClient controller;
@@ -37,7 +44,11 @@ public final class ViewRenewal {
     /** The ids of the first definitions of the sets that need nothing from this gateway, at least for now. */
     private final Set<Long> handled = new HashSet<>();
 
+    /** How many sets may share a request with one whose last was refused. Halving it leaves the one to blame alone. */
+    private final Map<Long, Integer> shares = new HashMap<>();
+
     private long settledVersion = -1;
+    private boolean isAsking;
 
     private ViewRenewal(Env env, ControllerClient controller, LongSupplier newIds) {
         this.env = env;
@@ -51,37 +62,57 @@ public final class ViewRenewal {
 
     private void renewSome() {
         Catalog catalog = controller.catalog();
-        if (catalog.version() == settledVersion || !controller.isConnected()) {
+        if (isAsking || catalog.version() == settledVersion || !controller.isConnected()) {
             return;
         }
-        List<List<ViewDef>> waiting = OutdatedViews.in(catalog).stream()
+        List<List<ViewDef>> outdated = OutdatedViews.in(catalog);
+        shares.keySet()
+                .retainAll(outdated.stream().map(views -> views.getFirst().id()).collect(Collectors.toSet()));
+        List<List<ViewDef>> waiting = outdated.stream()
                 .filter(views -> !handled.contains(views.getFirst().id()))
-                .limit(SETS_AT_A_TIME)
                 .toList();
         settledVersion = waiting.isEmpty() ? catalog.version() : -1;
+        List<Long> firsts = new ArrayList<>();
+        List<CatalogChange.Replanned> renewed = new ArrayList<>();
+        long deadline = env.nanoTime() + PLANNING.toNanos();
+        int most = SETS_AT_A_TIME;
         for (List<ViewDef> views : waiting) {
-            handled.add(views.getFirst().id());
-            List<CatalogChange.Replanned> renewed = Replanner.renew(catalog, views, Dataflow::check, newIds);
-            if (!renewed.isEmpty()) {
-                request(views.getFirst().id(), renewed);
+            long first = views.getFirst().id();
+            most = Math.min(most, shares.getOrDefault(first, most));
+            if (firsts.size() >= most) {
+                break;
             }
+            handled.add(first);
+            if (renewed.addAll(Replanner.renew(catalog, views, Dataflow::check, newIds))) {
+                firsts.add(first);
+            }
+            if (env.nanoTime() - deadline > 0) {
+                break;
+            }
+        }
+        if (!renewed.isEmpty()) {
+            request(firsts, renewed);
         }
     }
 
-    private void request(long first, List<CatalogChange.Replanned> renewed) {
+    private void request(List<Long> firsts, List<CatalogChange.Replanned> renewed) {
+        isAsking = true;
         var _ = controller
                 .changeCatalog(renewed.stream()
                         .<CatalogChange>map(CatalogChange.RenewView::new)
                         .toList())
                 .whenCompleteAsync(
                         (_, failure) -> {
+                            isAsking = false;
                             if (failure == null) {
                                 renewed.forEach(each -> LOG.info(
                                         "computing view {} again, since its plan is outdated",
                                         each.view().name()));
+                            } else {
+                                firsts.forEach(first -> shares.put(first, Math.ceilDiv(firsts.size(), 2)));
                             }
                             env.schedule(RETRY, () -> {
-                                handled.remove(first);
+                                firsts.forEach(handled::remove);
                                 settledVersion = -1;
                             });
                         },
