@@ -33,13 +33,17 @@ final class CatalogReceipts {
             Map<Long, Long> lastRequests,
             long firstSeries,
             long nextSeries,
-            @Nullable Map<Long, List<Long>> replacements) {}
+            @Nullable Map<Long, List<Long>> replacements,
+            Fates.@Nullable Image unknown) {}
 
     private final ReceiptBook<Receipt> book = new ReceiptBook<>();
     private final Fates fates = new Fates();
 
     /** For a transaction that only replaces views, the requests that it left pending. It has committed only if they switch. */
     private final LinkedHashMap<Long, List<Long>> replacements = new LinkedHashMap<>();
+
+    /** As barred, those that have left {@link #replacements} and are not known to have switched. {@link #fates} has them as committed. */
+    private final Fates unknown = new Fates();
 
     private long firstSeries;
     private long nextSeries;
@@ -51,6 +55,9 @@ final class CatalogReceipts {
             fates.load(image.fates());
             image.lastRequests().forEach((transaction, request) -> replacements.put(transaction, List.of(request)));
             replacements.putAll(Objects.requireNonNullElse(image.replacements(), Map.of()));
+            if (image.unknown() != null) {
+                unknown.load(image.unknown());
+            }
             firstSeries = image.firstSeries();
             nextSeries = image.nextSeries();
         }
@@ -86,17 +93,21 @@ final class CatalogReceipts {
         fates.commit(change.known());
         List<Long> pending = new ArrayList<>();
         for (CatalogChange each : change.changes()) {
-            if (!(each instanceof CatalogChange.ReplaceView(ViewDef request))) {
+            if (!(each instanceof CatalogChange.Replacing)) {
                 return;
             }
-            if (after.replacements().isPending(request.id())) {
+            if (each instanceof CatalogChange.ReplaceView(ViewDef request)
+                    && after.replacements().isPending(request.id())) {
                 pending.add(request.id());
             }
         }
         if (!pending.isEmpty()) {
             replacements.put(change.known().value(), pending);
             if (replacements.size() > MAX_REPLACEMENTS) {
-                replacements.pollFirstEntry();
+                Map.Entry<Long, List<Long>> oldest = replacements.pollFirstEntry();
+                if (fateOf(oldest.getValue(), after) != Fate.COMMITTED) {
+                    unknown.bar(new TransactionId(oldest.getKey()));
+                }
             }
         }
     }
@@ -110,10 +121,15 @@ final class CatalogReceipts {
             return Fate.FORGOTTEN;
         }
         List<Long> requests = replacements.get(transaction.value());
-        if (requests == null) {
-            fates.bar(transaction);
-            return fates.of(transaction);
+        if (requests != null) {
+            return fateOf(requests, catalog);
         }
+        fates.bar(transaction);
+        Fate fate = fates.of(transaction);
+        return fate == Fate.COMMITTED && unknown.isBarred(transaction) ? Fate.FORGOTTEN : fate;
+    }
+
+    private static Fate fateOf(List<Long> requests, Catalog catalog) {
         if (requests.stream().anyMatch(catalog.replacements()::isPending)) {
             return Fate.UNDECIDED;
         }
@@ -137,7 +153,7 @@ final class CatalogReceipts {
     }
 
     Image image() {
-        return new Image(book.all(), fates.image(), Map.of(), firstSeries, nextSeries, replacements);
+        return new Image(book.all(), fates.image(), Map.of(), firstSeries, nextSeries, replacements, unknown.image());
     }
 
     private void keep(Receipt receipt) {

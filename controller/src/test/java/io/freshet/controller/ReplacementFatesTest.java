@@ -18,9 +18,10 @@ import org.junit.jupiter.api.Test;
 
 /** A transaction that only replaces views has committed if they switch. */
 class ReplacementFatesTest {
-    private static final TransactionId TRANSACTION = TransactionId.of(1, 1);
+    private static final TransactionId FIRST = TransactionId.of(1, 1);
 
     private final ControllerState state = new ControllerState(List.of("a"), _ -> {});
+    private long commits;
 
     ReplacementFatesTest() {
         state.apply(new Command.NewSeries(1));
@@ -31,7 +32,10 @@ class ReplacementFatesTest {
 
     @Test
     void aReplacementThatChangesNothingDecidesNothing() {
-        commit(Definitions.replacement(view("first"), 20, "new"), Definitions.replacement(view("second"), 21, "old"));
+        commit(
+                Definitions.replacement(view("first"), 20, "new"),
+                Definitions.replacement(view("second"), 21, "old"),
+                new CatalogChange.ReplaceAllOrNone());
         assertThat(fate()).isEqualTo(Fate.UNDECIDED);
 
         change(new CatalogChange.AbandonDrafts(20, new SqlError(SqlState.QUERY_CANCELED, "cancelled")));
@@ -52,13 +56,25 @@ class ReplacementFatesTest {
         assertThat(fate()).isEqualTo(Fate.COMMITTED);
     }
 
+    @Test
+    void oneThatWasGivenUpIsForgottenRatherThanCommitted() {
+        commit(Definitions.replacement(view("first"), 20, "new"));
+        change(new CatalogChange.AbandonDrafts(20, new SqlError(SqlState.QUERY_CANCELED, "cancelled")));
+        for (int later = 0; later < 1100; later++) {
+            commit(Definitions.replacement(view("second"), 100 + later, "query " + later));
+        }
+
+        assertThat(fate()).isEqualTo(Fate.FORGOTTEN);
+    }
+
     private ViewDef view(String name) {
         return state.catalog().view(name).orElseThrow();
     }
 
     private void commit(CatalogChange... changes) {
-        Stamp stamp = new Stamp(0, 0, Stamp.Attempt.FIRST);
-        state.apply(new Command.WriteCatalog(1, new CatalogWrites.Change(stamp, List.of(changes), TRANSACTION)));
+        Stamp stamp = new Stamp(commits, 0, Stamp.Attempt.FIRST);
+        TransactionId id = TransactionId.of(1, ++commits);
+        state.apply(new Command.WriteCatalog(1, new CatalogWrites.Change(stamp, List.of(changes), id, null)));
     }
 
     private void change(CatalogChange change) {
@@ -66,6 +82,6 @@ class ReplacementFatesTest {
     }
 
     private Fate fate() {
-        return ((ControllerCalls.Decided) ((Effect.Told) state.apply(new Command.Decide(TRANSACTION))).reply()).fate();
+        return ((ControllerCalls.Decided) ((Effect.Told) state.apply(new Command.Decide(FIRST))).reply()).fate();
     }
 }
