@@ -137,6 +137,40 @@ class HistoryTest {
         assertThat(group.member(first.name()).numbers).hasSize(21).isEqualTo(group.history);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFoldersFromBeforeAnUpgradeDoNotOutvoteTheCurrentOne(boolean itRestartsToo) {
+        nodes().forEach(SimNode::kill);
+        nodes().forEach(node -> ReplicatedGroup.leaveHistory(node.disk()));
+        SimDisk.Copy old = first.disk().copy();
+        List.of(first, second).forEach(SimNode::restart);
+        group.sim.runFor(ofSeconds(1));
+        List.of(first, second).forEach(voter -> order(voter, false));
+        group.commit(5);
+        group.sim.runFor(ofSeconds(1));
+
+        first.kill();
+        first.disk().restore(old);
+        if (itRestartsToo) {
+            second.restart();
+        }
+        List.of(first, leader).forEach(SimNode::restart);
+        group.sim.runFor(ofSeconds(3));
+        assertThat(second.isRunning()).isTrue();
+        if (itRestartsToo) {
+            assertThat(status(first)).contains(second.name() + ", whose folder holds another history");
+            for (SimNode node : List.of(first, leader)) {
+                node.kill();
+                node.disk().wipe();
+                node.restart();
+            }
+        }
+
+        group.commit(1);
+        group.settle();
+        assertThat(group.history).hasSize(26);
+    }
+
     @Test
     void anEmptyVoterGoesOnWithoutAnotherOnlyIfTheLossIsAccepted() {
         nodes().forEach(SimNode::kill);

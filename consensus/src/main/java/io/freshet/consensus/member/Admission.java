@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.runtime.config.Role;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.Env;
@@ -36,7 +37,7 @@ final class Admission {
         this.folder = folder;
         this.peers = peers;
         this.rejoin = rejoin;
-        this.kinship = new Kinship(peers.names());
+        this.kinship = new Kinship(peers.names(), env.self().role() == Role.STORE);
         this.onIdentified = onIdentified;
     }
 

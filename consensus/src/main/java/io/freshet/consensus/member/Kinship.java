@@ -22,16 +22,19 @@ final class Kinship {
         /** The folder's contents, if any, belong to this history. */
         record Join(List<Long> history) implements Verdict {}
 
-        /** Most members hold this history, and the folder's contents are no part of it. */
+        /** This is the group's history, and the folder's contents are no part of it. */
         record Outvoted(List<Long> history) implements Verdict {}
     }
 
     private final List<String> peers;
+ private final boolean recomputable;
     private final Map<String, Hello> heard = new TreeMap<>();
     private final Set<String> excused = new HashSet<>();
 
-    Kinship(List<String> peers) {
+    /** A group that is {@code recomputable} may be restored, and loses nothing by taking old folders for restored ones. */
+    Kinship(List<String> peers, boolean recomputable) {
         this.peers = peers;
+        this.recomputable = recomputable;
     }
 
     void heard(String member, Hello hello) {
@@ -64,7 +67,7 @@ final class Kinship {
     /** Whether the member is known to hold another history than this folder. */
     boolean isStranger(String member, Origin own) {
         Hello hello = heard.get(member);
-        return hello != null && !hello.origin().isBlank() && !own.isBlank() && !isKin(member, own);
+        return hello != null && !hello.origin().isBlank() && !isKin(member, own);
     }
 
     Verdict judge(Hello own) {
@@ -85,7 +88,7 @@ final class Kinship {
                 .filter(hello -> hello.origin().isBlank())
                 .toList();
         long blankWithData = blank.stream().filter(hello -> !hello.empty()).count();
-        if (origin.isBlank() && (histories.isEmpty() || isMajority(blankWithData))) {
+        if (origin.isBlank() && (histories.isEmpty() || (recomputable && isMajority(blankWithData)))) {
             return new Verdict.Join(blank.stream()
                     .map(hello -> hello.origin().ticket())
                     .sorted()
@@ -95,7 +98,9 @@ final class Kinship {
             return new Verdict.Stay();
         }
         List<Long> theirs = histories.getFirst();
-        if (isMajority(histories.size())) {
+        // A stranger's folder can't have been at work here, so one that has is later than any that an earlier release left.
+        boolean isAtWork = heard.values().stream().anyMatch(hello -> !hello.restarted());
+        if (isMajority(histories.size()) || (origin.isBlank() && isAtWork)) {
             return own.empty() || theirs.contains(origin.ticket())
                     ? new Verdict.Join(theirs)
                     : new Verdict.Outvoted(theirs);

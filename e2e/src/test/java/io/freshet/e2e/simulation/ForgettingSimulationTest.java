@@ -188,9 +188,7 @@ class ForgettingSimulationTest {
         insert(10);
         workers().forEach(SimNode::pause);
         putBack(stores, old);
-        if (firstLeaderIsLost) {
-            sim.runUntil(scenario::areVotersReady);
-            sim.runFor(ofSeconds(1));
+        sim.runUntil(scenario::areVotersReady); sim.runFor(ofSeconds(1)); if (firstLeaderIsLost) {
             stores.stream().filter(store -> status(store).leader()).forEach(SimNode::restart);
         }
         sim.network().heal();

@@ -1,0 +1,13 @@
+# Two folders from before an upgrade outvoted the current one
+
+**How it showed.** One voter of a source missed the upgrade, and another was put back from a copy made before it. The two began a new history. The third, with the only
+copy of the later commits, stopped and asked for an empty folder. A tester who had not written the code found it.
+
+**Cause.** Folders with data and no history could begin one if they were a majority. That was meant for restored stores, but an earlier release's folder has no history either.
+
+**Fix.** Only a store's voters do that. Others follow a member that has been at work since it started, which a stranger's folder can't have been, and fetch its data.
+If that member has restarted too, nothing tells it from a stranger. Then all three wait and keep their folders, and `freshet status` names the one that differs.
+
+**Test.** `HistoryTest.twoFoldersFromBeforeAnUpgradeDoNotOutvoteTheCurrentOne`.
+
+**Cost.** In that last case the operator must empty the two old folders.
