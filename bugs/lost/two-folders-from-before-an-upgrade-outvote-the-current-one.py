@@ -52,4 +52,6 @@ for name in told:
     shutil.rmtree(cluster.dir / name)
 cluster.up()
 rows = attempt(cluster.connect(), "SELECT * FROM a.t ORDER BY id")
-verdict(False, f"the source stayed down, and {told} asked for an empty folder; with that, of rows 1 and 2 there are {rows}")
+verdict(
+    False, f"the source stayed down, and {told} asked for an empty folder; with that, of rows 1 and 2 there are {rows}"
+)

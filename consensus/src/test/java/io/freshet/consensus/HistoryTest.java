@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.sim.SimDisk;
@@ -197,6 +200,35 @@ class HistoryTest {
         group.sim.network().isolate(second.name());
         group.sim.runFor(ofSeconds(1));
         assertThat(order(first, false)).asString().contains("may have the only copy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterThatWasReplacedIsNotHeardByOneThatStartsOnAnOldFile(boolean onlyAPeerRemembers) {
+        ClusterConfig oldFile = group.sim.config();
+        SimDisk.Copy replaced = first.disk().copy();
+        SimDisk.Copy before = second.disk().copy();
+        NodeSpec moved = oldFile.node(first.name()).at("elsewhere", 2);
+        first.kill();
+        first.disk().wipe();
+        first.keepFile(oldFile.with(oldFile.membership().apply(Membership.Change.joining(List.of(moved)))));
+        first.restart();
+        group.commit(1);
+        group.settle();
+
+        nodes().forEach(SimNode::kill);
+        first.disk().restore(replaced);
+        first.keepFile(oldFile);
+        if (onlyAPeerRemembers) {
+            second.disk().restore(before);
+        }
+        List.of(first, second).forEach(SimNode::restart);
+        group.sim.runFor(ofSeconds(1));
+        leader.restart();
+        group.sim.runFor(ofSeconds(3));
+
+        assertThat(status(second)).isEqualTo("waiting to hear from " + first.name() + ", which has moved");
+        assertThat(group.add()).isNotInstanceOf(Outcome.Done.class);
     }
 
     @Test

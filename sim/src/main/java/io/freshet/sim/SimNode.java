@@ -83,6 +83,7 @@ public final class SimNode {
     /** From now on the node starts from this cluster file, whatever becomes of the simulation's. */
     public void keepFile(ClusterConfig kept) {
         file = kept;
+        spec = null;
     }
 
     /** What the program returned when it was last started. */

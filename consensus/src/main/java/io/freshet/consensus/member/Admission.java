@@ -1,10 +1,10 @@
 package io.freshet.consensus.member;
 
-import io.freshet.runtime.config.Role;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
 import java.util.HashSet;
 import java.util.Set;
@@ -44,6 +44,12 @@ final class Admission {
     /** Notes what a message says of its sender, and returns whether the member may hear it. */
     boolean screen(String member, PeerMessage message) {
         if (message instanceof PeerMessage.Hello hello) {
+            folder.seats().claim(member, hello.seats().get(member));
+        }
+        if (folder.seats().isReplaced(member)) {
+            return false;
+        }
+        if (message instanceof PeerMessage.Hello hello) {
             kinship.heard(member, hello);
             if (hello.empty()) {
                 emptied.add(member);
@@ -76,9 +82,25 @@ final class Admission {
             peers.greet();
             review();
         });
+        learnSeats();
         if (!identified && !folder.isBeingEmptied() && kinship.isSettled(folder.origin())) {
             identified = true;
             onIdentified.run();
+        }
+    }
+
+    /** What a voter has reported counts for nothing once it is known to have been replaced. */
+    private void learnSeats() {
+        boolean isNews = false;
+        for (PeerMessage.Hello hello : kinship.kin(folder.origin())) {
+            for (String member : peers.names()) {
+                Seats.Seat seat = hello.seats().get(member);
+                isNews |= seat != null && folder.seats().learn(member, seat);
+            }
+        }
+        if (isNews) {
+            peers.names().stream().filter(folder.seats()::isReplaced).forEach(rejoin::forget);
+            peers.greet();
         }
     }
 
@@ -122,7 +144,7 @@ final class Admission {
                 .stream()
                         .map(member -> kinship.isStranger(member, folder.origin()) || rejoin.hasDiverged(member)
                                 ? member + ", whose folder holds another history"
-                                : member)
+                                : folder.seats().isReplaced(member) ? member + ", which has moved" : member)
                         .collect(Collectors.joining(" and ", "waiting to hear from ", ""));
     }
 }

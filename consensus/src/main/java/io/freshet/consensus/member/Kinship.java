@@ -5,6 +5,7 @@ import io.freshet.consensus.storage.Origin;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ final class Kinship {
     }
 
     private final List<String> peers;
- private final boolean recomputable;
+    private final boolean recomputable;
     private final Map<String, Hello> heard = new TreeMap<>();
     private final Set<String> excused = new HashSet<>();
 
@@ -49,6 +50,15 @@ final class Kinship {
     boolean isKin(String member, Origin own) {
         Hello hello = heard.get(member);
         return hello != null && !own.isBlank() && hello.origin().history().equals(own.history());
+    }
+
+    /** The greetings of the members that hold this folder's history. */
+    List<Hello> kin(Origin own) {
+        return peers.stream()
+                .filter(peer -> isKin(peer, own))
+                .map(heard::get)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Whether the folder has a history that the others can't outvote. */
@@ -98,7 +108,8 @@ final class Kinship {
             return new Verdict.Stay();
         }
         List<Long> theirs = histories.getFirst();
-        // A stranger's folder can't have been at work here, so one that has is later than any that an earlier release left.
+        // A stranger's folder can't have been at work here, so one that has is later than any that an earlier release
+        // left.
         boolean isAtWork = heard.values().stream().anyMatch(hello -> !hello.restarted());
         if (isMajority(histories.size()) || (origin.isBlank() && isAtWork)) {
             return own.empty() || theirs.contains(origin.ticket())

@@ -21,6 +21,7 @@ final class OwnFolder {
     private final Env env;
     private final Ledger ledger;
     private final CheckpointLog checkpoints;
+    private final Seats seats;
     private Origin origin;
     private boolean incomplete;
     private boolean emptying;
@@ -30,8 +31,13 @@ final class OwnFolder {
         this.env = env;
         this.ledger = ledger;
         this.checkpoints = checkpoints;
+        this.seats = new Seats(env);
         this.origin = Origin.load(env);
         this.incomplete = env.disk().exists(INCOMPLETE);
+    }
+
+    Seats seats() {
+        return seats;
     }
 
     Origin origin() {
@@ -39,7 +45,7 @@ final class OwnFolder {
     }
 
     PeerMessage.Hello hello() {
-        return new PeerMessage.Hello(origin, isEmpty(), restarted);
+        return new PeerMessage.Hello(origin, isEmpty(), restarted, seats.all());
     }
 
     /** Whether it may be an old copy, since the member has yet to catch up with a group at work. */

@@ -6,6 +6,7 @@ import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.Reigns;
 import io.freshet.core.codec.Tag;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one member of a group sends another. */
@@ -52,9 +53,11 @@ sealed interface PeerMessage {
      * The first message on every link, which is sent again when it changes.
      *
      * @param restarted whether the sender has yet to catch up with a group at work since it started
+     * @param seats where it runs, and where it knows the others to
      */
     @Tag(7)
-    record Hello(Origin origin, boolean empty, boolean restarted) implements PeerMessage {}
+    record Hello(Origin origin, boolean empty, boolean restarted, Map<String, Seats.Seat> seats)
+            implements PeerMessage {}
 
     /** Asks for a {@link Hello}. A member that has nothing else to send would never find out that its link is dead. */
     @Tag(8)

@@ -90,6 +90,10 @@ final class Rejoin {
         excused.add(member);
     }
 
+    void forget(String member) {
+        reports.remove(member);
+    }
+
     /** Asks those that have not answered, for as long as their answers matter. */
     void ask() {
         if (!isCaughtUp()) {

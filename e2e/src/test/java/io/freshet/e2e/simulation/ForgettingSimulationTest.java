@@ -188,7 +188,9 @@ class ForgettingSimulationTest {
         insert(10);
         workers().forEach(SimNode::pause);
         putBack(stores, old);
-        sim.runUntil(scenario::areVotersReady); sim.runFor(ofSeconds(1)); if (firstLeaderIsLost) {
+        sim.runUntil(scenario::areVotersReady);
+        sim.runFor(ofSeconds(1));
+        if (firstLeaderIsLost) {
             stores.stream().filter(store -> status(store).leader()).forEach(SimNode::restart);
         }
         sim.network().heal();

@@ -47,6 +47,10 @@ public final class ViewRenewal {
     /** How many sets may share a request with one whose last was refused. Halving it leaves the one to blame alone. */
     private final Map<Long, Integer> shares = new HashMap<>();
 
+    /** Those of the handled whose plans came out the same, which holds only until the catalog changes. */
+    private final Set<Long> unchanged = new HashSet<>();
+
+    private long unchangedAt = -1;
     private long settledVersion = -1;
     private boolean isAsking;
 
@@ -64,6 +68,11 @@ public final class ViewRenewal {
         Catalog catalog = controller.catalog();
         if (isAsking || catalog.version() == settledVersion || !controller.isConnected()) {
             return;
+        }
+        if (catalog.version() != unchangedAt) {
+            handled.removeAll(unchanged);
+            unchanged.clear();
+            unchangedAt = catalog.version();
         }
         List<List<ViewDef>> outdated = OutdatedViews.in(catalog);
         shares.keySet()
@@ -85,6 +94,8 @@ public final class ViewRenewal {
             handled.add(first);
             if (renewed.addAll(Replanner.renew(catalog, views, Dataflow::check, newIds))) {
                 firsts.add(first);
+            } else {
+                unchanged.add(first);
             }
             if (env.nanoTime() - deadline > 0) {
                 break;

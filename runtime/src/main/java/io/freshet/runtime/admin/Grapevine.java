@@ -7,6 +7,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each node keeps a link to one informant, drawn from the first eighth of the nodes before it, so that none has many
  * listeners. An informant sends each new membership at once. It answers pings only while it hears from its own
  * informant, so a branch that is cut off finds another. Nothing is kept on disk: a node that starts with an old cluster
- * file needs only one of the nodes in it to be up.
+ * file needs only one of the nodes in it to be up. Voters also listen to the others of their group, which they must reach anyway.
  */
 public final class Grapevine {
     private static final Protocol<Ping, News> PROTOCOL = Protocol.of("membership", 1, Ping.class, News.class);
@@ -42,6 +43,7 @@ public final class Grapevine {
 
     private final Env env;
     private final Map<Link<News>, Long> listenersVersions = new LinkedHashMap<>();
+    private final Map<String, Link<Ping>> fellowVoters = new HashMap<>();
     private @Nullable Link<Ping> informant;
     private int quietTicks;
     private int failures;
@@ -55,6 +57,10 @@ public final class Grapevine {
         Grapevine vine = new Grapevine(env);
         env.network().serve(PROTOCOL, vine::accept);
         env.onMembership(() -> List.copyOf(vine.listenersVersions.keySet()).forEach(vine::tell));
+        if (env.self().role().isVoter()) {
+            List<String> group = env.config().groupOf(env.self());
+            env.every(TICK, () -> group.forEach(vine::listenTo));
+        }
         if (env.self().role() != Role.CONTROLLER) {
             env.every(TICK, vine::tick);
             vine.tick();
@@ -113,6 +119,15 @@ public final class Grapevine {
             link.send(new News(membership));
         } else if (failures == 0) {
             link.send(new News(null));
+        }
+    }
+
+    private void listenTo(String voter) {
+        Link<Ping> link = fellowVoters.get(voter);
+        if ((link == null || !link.isOpen()) && !voter.equals(env.self().name())) {
+            link = env.network().connect(voter, PROTOCOL, news -> news.tell(env));
+            link.send(new Ping(env.config().membership().version()));
+            fellowVoters.put(voter, link);
         }
     }
 
