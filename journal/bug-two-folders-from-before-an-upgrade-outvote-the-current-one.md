@@ -10,4 +10,7 @@ If that member has restarted too, nothing tells it from a stranger. Then all thr
 
 **Test.** `HistoryTest.twoFoldersFromBeforeAnUpgradeDoNotOutvoteTheCurrentOne`.
 
+The script also met `go-on` refusing a voter that had just begun to read its folder, which the command's own order to the other voter sets off. The order is now taken,
+and judged again once the folder has been read. That also covers an order that came before the reading and so missed damage.
+
 **Cost.** In that last case the operator must empty the two old folders.

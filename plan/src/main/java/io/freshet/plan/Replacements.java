@@ -243,7 +243,11 @@ public final class Replacements {
         Set<Set<Long>> whole = switches().stream()
                 .map(members -> members.stream().map(ViewDef::id).collect(Collectors.toSet()))
                 .collect(Collectors.toSet());
-        meant.stream().filter(ids -> whole.contains(new HashSet<>(ids))).forEach(closing::addAll);
+        for (List<Long> ids : meant) {
+            if (whole.contains(new HashSet<>(ids))) {
+                closing.addAll(ids);
+            }
+        }
     }
 
     void complete(CatalogChange.SwitchViews change) {

@@ -6,7 +6,9 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ final class Admission {
     /** Those of the others that came with an empty folder. */
     private final Set<String> emptied = new HashSet<>();
 
+    private final List<GoOnWithout> orders = new ArrayList<>();
     private boolean identified;
 
     /** {@code onIdentified} is called once, when the folder may be read. */
@@ -105,22 +108,31 @@ final class Admission {
     }
 
     /** Obeys an operator and answers with the status, or says why not. */
-    void goOnWithout(
-            GoOnWithout order, boolean hasRecovered, NodeStatus status, Calls.Responder<NodeStatus> responder) {
+    void goOnWithout(GoOnWithout order, NodeStatus status, Calls.Responder<NodeStatus> responder) {
         String self = env.self().name();
         if (!peers.names().contains(order.lost())) {
             responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
-        } else if (identified && !hasRecovered) {
-            responder.refuse(self + " is still recovering from its disk");
-        } else if (folder.isIncomplete() && !order.acceptLoss()) {
+
+        } else if (risksLoss(order)) {
             responder.refuse(self + " has an empty or damaged folder and has not caught up, so " + order.lost()
                     + " may have the only copy of some commits");
         } else {
             LOG.warn("Going on without {}, on an operator's order", order.lost());
             kinship.excuse(order.lost());
-            rejoin.excuse(order.lost());
+            orders.add(order);
             responder.accept(status);
         }
+    }
+
+    /** Goes on with the rejoin rule. Only the recovery shows whether the folder is whole, so an earlier order is judged again. */
+    void rejoin() {
+        orders.stream().filter(order -> !risksLoss(order)).forEach(order -> rejoin.excuse(order.lost()));
+        orders.clear();
+        rejoin.ask();
+    }
+
+    private boolean risksLoss(GoOnWithout order) {
+        return folder.isIncomplete() && !order.acceptLoss();
     }
 
     void onGroupAtWork() {

@@ -99,7 +99,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         Calls.serve(
                 env.network(),
                 GoOnWithout.PROTOCOL,
-                (order, responder) -> admission.goOnWithout(order, hasRecovered(), status(0), responder));
+                (order, responder) -> admission.goOnWithout(order, status(0), responder));
         ledger.loadBallot(() -> {
             phase = Phase.IDENTIFYING;
             env.every(RaftEngine.BEAT, this::beat);
@@ -231,7 +231,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         peers.reconnect();
         admission.ask();
         if (hasRecovered()) {
-            rejoin.ask();
+            admission.rejoin();
             runIfAdmitted();
         }
         if (phase == Phase.RUNNING && whyNotReady().isEmpty()) {

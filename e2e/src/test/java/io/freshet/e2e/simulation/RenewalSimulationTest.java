@@ -43,7 +43,7 @@ class RenewalSimulationTest {
     }
 
     private CatalogChange outdatedView() {
-        List<CatalogChange> changes = scenario.createView(ViewKind.values()[0]);
+        List<CatalogChange> changes = scenario.createView(ViewKind.COPY);
         ViewDef view = ((CatalogChange.CreateView) changes.getFirst()).view();
         return new CatalogChange.CreateView(new ViewDef(
                 view.id(),
