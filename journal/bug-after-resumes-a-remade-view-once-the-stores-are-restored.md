@@ -8,5 +8,6 @@
 the drop would not do, since a view goes on publishing until its shard hears of the drop.
 
 **Test.** `ForgettingSimulationTest.aRemadeViewCannotBeResumedAfterARestore`.
+It was seen failing with the fix undone.
 
 **Cost.** After a restore, a view whose name was ever dropped refuses `AFTER` every frontier up to the restore. Past 20,000 dropped names, every view does.

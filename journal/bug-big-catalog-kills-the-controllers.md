@@ -10,7 +10,8 @@ and refuses growth past 32 MiB. The refusal goes through the log as an inquiry, 
 **Rejected.** A limit of 16 MB for one transaction would have kept a full catalog from being restored, which takes one.
 
 **Tests.** `CatalogDeskTest`, `OversizeSimulationTest.aTransactionWithTooMuchDdlIsRefusedWhole`.
+They were seen failing with the fix undone.
 
 **Cost.** The leader applies each change twice. Bigger catalogs can only shrink.
 
-**Left.** Controllers that a catalog has already run out of memory need a bigger heap to start, until it has shrunk.
+Controllers that a catalog had already run out of memory [start again](bug-clusters-that-a-release-broke-cannot-start.md).

@@ -8,7 +8,8 @@
 for the rest, keep the neighbours going.
 
 **Test.** `OversizeSimulationTest.aViewThatOutgrowsNearlyFullDisksStopsAloneAndGoesOnWhenThereIsRoom`.
+It was seen failing with the fix undone.
 
-**Left.** A shard whose disks an earlier release has already filled replays the same log. It needs more disk, or its three folders emptied, after which its views are filled again.
+A shard whose disks an earlier release had already filled [starts empty](bug-clusters-that-a-release-broke-cannot-start.md).
 
 **Cost.** A big view that grows is stopped while disks are within their reserve, though it might still have fitted.

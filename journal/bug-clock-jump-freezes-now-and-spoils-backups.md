@@ -7,7 +7,7 @@
 **Fix.** `MomentClock` follows a leap forward only once it has lasted 30 s, and keeps the monotonic clock's pace meanwhile. While it doubts, or stands ahead of
 the clocks, `waiting_for` says so.
 
-**Test.** `ForgettingSimulationTest.aBriefLeapOfEveryClockLeavesTimeAloneAndALongOneIsNamed`.
+**Test.** `ClockSimulationTest.aBriefLeapLeavesTimeAlone`.
+It was seen failing with the fix undone.
 
-**Cost.** After a true leap, as when a machine wakes, `now()` in views is behind for 30 s. A clock that is wrong for longer, or when the controller starts, still
-leaves time standing ahead, because a frontier can't go back.
+**Cost.** After a true leap, as when a machine wakes, `now()` in views is behind for 30 s. [Longer leaps](bug-long-clock-jump-leaves-now-ahead.md) were fixed later.

@@ -11,4 +11,4 @@
 | A click on a list sorted by lag hit another view | Rows moved under the pointer | They keep their places while it is over the list |
 | Views named a dead worker | With no sound run, the controller goes by claims, and a dead run still claims its lease | The gateway goes by the store's lease |
 
-**Tests:** `ConsoleTruthTest` and `ExamplesTest`, in a browser. The dead worker has none.
+**Tests:** `ConsoleTruthTest` and `ExamplesTest`, in a browser. The dead worker has `WorkerNamesSimulationTest`, seen failing with its fix undone.

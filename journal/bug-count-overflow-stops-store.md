@@ -8,5 +8,6 @@
 says why. A sum of shares that overflows goes to the store unsummed.
 
 **Tests.** `OversizeSimulationTest.aCountThatOverflowsInTheStoreStopsOnlyItsView`, `OverflowTest`.
+They were seen failing with the fix undone.
 
 **Cost.** None was measured. A step that overflows is applied, undone and sent again without its view.

@@ -9,5 +9,6 @@ Scripts: `evicted-view-in-two-groups`, `evicted-view-stalls-its-old-group-after-
 **Fix.** The placement already shows it: groups are merged and split whole, so a view that is in a newer group without its neighbours was evicted. Nothing new is stored.
 
 **Test.** `SlowViewsTest.anEvictedViewStaysOutOfItsGroupWhenEveryWorkerRestarts`.
+It was seen failing with the fix undone.
 
 **Cost.** None.

@@ -9,5 +9,6 @@ aside the nodes that it lacks, so a later node of the same name never finds thei
 It also rewrites `url`, which went on naming a drained first gateway.
 
 **Tests.** `RepairTest.upLearnsOfADrainThatOutlivedItsCommand`, `ClusterFolderTest.aNodeThatLeftUnseenIsSetAsideEvenIfItsNameIsBack`.
+`ReturningShardSimulationTest` shows that a new shard which does find such folders takes no view back. It passed as written.
 
 **Cost.** None that I measured.

@@ -14,6 +14,7 @@ such view waits for that.
 **Rejected.** A longer doubt only moves the line. A new history of `time` under the same views would take their frontiers back.
 
 **Tests.** `ClockSimulationTest`. The script is ok, in one run. No real machine was suspended.
+They were seen failing with the fix undone.
 
 **Cost.** A true leap forward, as when a clock that was an hour slow is set right or a virtual machine is resumed, takes as long to catch up with as it is big.
 Restarting all the controller's voters together ends that at once.

@@ -8,5 +8,6 @@
 If the node doesn't own the folder, it can only warn.
 
 **Test.** `NodeFolderTest.otherUsersCannotEnterANodesFolder`.
+It was seen failing with the fix undone.
 
 **Cost.** Another user who read a node's folder, as a backup tool may, now needs its group.

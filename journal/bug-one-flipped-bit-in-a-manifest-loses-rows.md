@@ -11,5 +11,6 @@ of the copy, damage included. RocksDB takes a record that runs past the file's e
 a saved one is opened. Damage in a live manifest stops the node, as any damage in a map does. A saved one is refused, and fetched again.
 
 **Test.** `RocksFilesTest`, which also flips every bit of a manifest.
+It was seen failing with the fix undone.
 
 **Cost.** Reading a manifest, of about 1 MB at most, for each copy, save and opening.

@@ -20,5 +20,6 @@ The first fix also missed the folder of a copy of the same cluster that had gone
 leaderships that they have applied when they rejoin.
 
 **Tests.** `HistoryTest`, and `ForgettingSimulationTest.aStoreFolderFromBeforeARestoreIsFetchedAfresh`.
+They were seen failing with the fix undone.
 
 **Cost.** A voter reads its folder only once one peer has greeted it. A copy of a voter's folder from before the upgrade is fetched whole.

@@ -9,5 +9,6 @@ Scripts: `power-loss-after-the-first-start-loses-the-format-stamp`, `power-loss-
 **Fix.** A new file, a new folder and every file of a saved map are synced themselves, before their folder.
 
 **Test.** `NodeFolderTest.newFilesAndFoldersAreSyncedThemselvesEvenIfEmpty` records the JVM's `FileForce` events.
+It was seen failing with the fix undone.
 
 **Cost.** One more sync for each new file. It was not timed.

@@ -11,5 +11,6 @@ greetings, and ignore a process at another address with an earlier version. A me
 **Rejected.** Keeping the whole membership in the folder would let another cluster's folder move this cluster's nodes.
 
 **Test.** `HistoryTest.aVoterThatWasReplacedIsNotHeardByOneThatStartsOnAnOldFile`.
+It was seen failing with the fix undone.
 
 **Cost.** Two idle links for each voter, and an empty file for each move.

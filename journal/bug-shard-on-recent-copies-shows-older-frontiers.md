@@ -17,6 +17,7 @@ view that was ever made again. An exact bookmark would put the controller in the
 
 **Tests.** `ForgettingSimulationTest.aShardOnCopiesThatAreNewerThanItsBookmarkShowsNoOlderFrontier`, with and without a change of leader, and
 `aViewThatHadCaughtUpIsShownAfterItsShardRestartsThoughNothingCanMoveIt`.
+They were seen failing with the fix undone.
 
 **Cost.** After a whole cluster restarts under load, a view that was behind can't be read until it has caught up. It used to give its old rows, with their lag.
 Two new commands in a shard's log, and version 4 of `store.control`.

@@ -12,5 +12,6 @@ nothing, and each operator has an allowance for each row of input, so a big tran
 A view that is evicted from a merged group now stays in its old group until its new one is settled. Otherwise a merge could have stalled a healthy view.
 
 **Tests.** `SlowViewTest`, `SlowViewsTest.aViewThatIsEvictedFromAMergeIsPublishedThroughout`.
+They were seen failing with the fix undone.
 
 **Cost.** Two readings of the clock for each call of an operator. A view that takes over 1 s for one small step is filled again.

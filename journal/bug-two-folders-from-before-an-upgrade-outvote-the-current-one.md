@@ -9,6 +9,7 @@ copy of the later commits, stopped and asked for an empty folder. A tester who h
 If that member has restarted too, nothing tells it from a stranger. Then all three wait and keep their folders, and `freshet status` names the one that differs.
 
 **Test.** `HistoryTest.twoFoldersFromBeforeAnUpgradeDoNotOutvoteTheCurrentOne`.
+It was seen failing with the fix undone.
 
 The script also met `go-on` refusing a voter that had just begun to read its folder, which the command's own order to the other voter sets off. The order is now taken,
 and judged again once the folder has been read. That also covers an order that came before the reading and so missed damage.

@@ -13,6 +13,7 @@ other are renewed in one change of the catalog, and a new definition over an out
 compute it from that view's plan. A renewal that is given up is asked for again.
 
 **Test.** `RenewalTest`.
+It was seen failing with the fix undone.
 
 **Cost.** After an upgrade no view can be read until it has filled again, and each is stored twice meanwhile. The same holds for a
 release that only has newer time zone rules.

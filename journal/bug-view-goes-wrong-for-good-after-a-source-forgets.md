@@ -10,6 +10,7 @@ moments. The controller stops the source's runs, and its views say why, until th
 check is reopened as after a restore.
 
 **Tests.** `ForgettingSimulationTest`, with the controller up and away, and `HistoryTest` for bookmarks.
+They were seen failing with the fix undone.
 
 **Cost.** About 20 bytes a source in each logged moment. After most of a shard's voters restart, reads wait for the controller. A first version gave up waiting after 2 s, which made the promise depend on a timeout.
 
