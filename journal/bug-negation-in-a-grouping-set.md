@@ -14,9 +14,12 @@ rewrites the rest and the keys are looked for again, but not in a `HAVING` condi
 the primary key determines is a key of every set. A stored view that is planned again may still write its key in another way.
 
 **Failed attempts.** The first version took the result `i = 1 OR i = 3` for the key `i IN (1, 3)`, since the select list was searched without marks.
+16,000 random conditions then showed that it lacked the negations of `LIKE` and `IS DISTINCT FROM`.
 
 **Test.** Lines of `answers.sql` and `sessions.sql`, and `RenewalTest.aStoredViewMayWriteItsKeyInAnotherWay`. They failed before.
 
 **Cost.** Those forms are refused in new statements. Still accepted, with the obvious answer: `grouping(2)` for the key `1 + 1`, a subquery's whole
 row when all its columns are keys, and `DISTINCT id + 2 ... ORDER BY id + (1 + 1)`. Still refused, though PostgreSQL answers: `c NOT BETWEEN 1 AND 2`
 with the keys `c < 1` and `c > 2`, and `id IN (1, 3, c)` with the keys `id IN (1, 3)` and `id = c`.
+So is a key with an `IN` subquery that is used again under `CASE` or `coalesce`. A key that simplifies to a bare column, such as `NOT NOT b`,
+still differs in subtotals if only the primary key lets the query use `b`.

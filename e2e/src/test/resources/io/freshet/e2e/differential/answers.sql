@@ -165,6 +165,8 @@ SELECT i, i < 2 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2) HAVING N
 SELECT i, i < 2 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2) HAVING NOT i >= 2 OR count(*) > 5
 SELECT c, NOT c IS NOT NULL, c IS NOT NULL FROM unnest('{1,NULL}'::int[]) c GROUP BY c, ROLLUP (c IS NULL) ORDER BY 1, 2
 SELECT i, NOT i NOT IN (1, 3), i NOT IN (1, 3), i = 1 OR i = 3 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i IN (1, 3)) ORDER BY 1, 2
+SELECT s, NOT s LIKE 'a%', NOT s NOT LIKE 'a%' FROM unnest('{a,b}'::text[]) s GROUP BY s, ROLLUP (s NOT LIKE 'a%') ORDER BY 1, 2
+SELECT i, NOT i IS DISTINCT FROM 1 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (NOT i IS NOT DISTINCT FROM 1) ORDER BY 1, 2
 SELECT i, NOT (i >= 2 OR i < 0) FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2 AND i >= 0) ORDER BY 1, 2
 SELECT i, CASE WHEN true THEN i END + 2, i + (1 + 1), (SELECT i + 2) FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i + 2) ORDER BY 1, 2
 

@@ -3,17 +3,21 @@ package io.freshet.sql.bind;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Simplifies as PostgreSQL's planner does. It then looks for the keys of grouping sets a second time, so {@code NOT a >= 2}
  * is NULL wherever the key {@code a < 2} is. The expressions have {@link Unwritten}'s marks.
  */
 final class Simplified {
+    private static final Pattern PATTERN_TEST = Pattern.compile("!?~~?\\*?");
+
     private Simplified() {}
 
     static Expr of(Expr expression) {
@@ -36,7 +40,14 @@ final class Simplified {
         return switch (test) {
             case Expr.Call _ when Unwritten.isMarked(test) -> Unwritten.mark(negation(Unwritten.bare(test)));
             case Expr.Not(Expr operand) -> Unwritten.bare(operand);
+            case Expr.Call(String name, List<Expr> operands, SqlType type)
+            when PATTERN_TEST.matcher(name).matches() ->
+                new Expr.Call(name.startsWith("!") ? name.substring(1) : "!" + name, operands, type);
             case Expr.IsNull _ -> new Expr.Not(Unwritten.mark(test));
+            // IS TRUE and IS FALSE have negations of their own, and IS DISTINCT FROM has none.
+            case Expr.Compare compare
+            when !compare.operator().isStrict() ->
+                new Expr.Not(compare.operator() == Comparison.DISTINCT ? test : Unwritten.mark(test));
             case Expr.And(List<Expr> operands) -> Exprs.or(Lists.map(operands, Simplified::negation));
             case Expr.Or(List<Expr> operands) -> Exprs.and(Lists.map(operands, Simplified::negation));
             default -> Evaluator.foldNode(Exprs.not(test));
