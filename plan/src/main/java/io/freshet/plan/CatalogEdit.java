@@ -261,9 +261,13 @@ final class CatalogEdit {
         refuseIfAny(next.replacements.requestsReading(id), what);
     }
 
-    private static void refuseIfAny(Collection<ViewDef> dependents, String what) {
+    /** A definition that is switching can't be given up, and is about to be one that a cascade drops. */
+    private void refuseIfAny(Collection<ViewDef> dependents, String what) {
         if (!dependents.isEmpty()) {
-            throw dependedOn(what, dependents.iterator().next());
+            ViewDef first = dependents.iterator().next();
+            boolean isSwitching = next.replacements.isPending(first.id())
+                    && next.replacements.draftOf(first).filter(next.replacements::isClosing).isPresent();
+            throw isSwitching ? changedMeanwhile("materialized view " + first.name()) : dependedOn(what, first);
         }
     }
 

@@ -150,7 +150,8 @@ public final class Replacements {
         return List.copyOf(switches.values());
     }
 
-    List<ViewDef> requested() {
+    /** The definitions that have been asked for, and have yet to switch. */
+ public List<ViewDef> requested() {
         return requests.stream().map(Request::view).toList();
     }
 

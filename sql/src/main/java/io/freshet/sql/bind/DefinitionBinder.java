@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.SqlError;
+import java.util.function.Predicate;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -215,8 +217,27 @@ final class DefinitionBinder {
                 changes.add(new CatalogChange.DropView(view.relation()));
             }
         }
+        if (cascade) {
+            changes.addAll(giveUpReplacements(view -> dropped.contains(view.id()) || view.plan().readsAny(dropped), dropped, notices));
+        }
         // Views come after what they read, so the reverse order drops dependents first.
         return changes.reversed();
+    }
+
+    /** Another session's new definition has not taken effect, so a cascade that reaches only that leaves its view as it is. */
+    List<CatalogChange> giveUpReplacements(Predicate<ViewDef> isReached, Set<Long> droppedViews, List<String> notices) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (ViewDef request : catalog.replacements().requested()) {
+            if (isReached.test(request) && catalog.viewOfRelation(request.relation()).filter(view -> !droppedViews.contains(view.id())).isPresent()) {
+                notices.add("drop cascades to the new definition of materialized view " + request.name());
+                changes.add(new CatalogChange.AbandonDrafts(
+                        request.id(),
+                        new SqlError(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "what the new definition of materialized view " + request.name() + " reads was dropped before the switch")));
+            }
+        }
+        return changes;
     }
 
     static String cascadesTo(ViewDef view) {

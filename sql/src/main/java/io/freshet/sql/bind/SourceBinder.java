@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import java.util.stream.Collectors;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -45,7 +46,8 @@ final class SourceBinder {
                     .filter(view -> drop.cascade() && view.sources().contains(name))
                     .toList();
             readers.forEach(view -> notices.add(DefinitionBinder.cascadesTo(view)));
-            readers.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
+            changes.addAll(new DefinitionBinder(context).giveUpReplacements(view -> drop.cascade() && view.sources().contains(name), readers.stream().map(ViewDef::id).collect(Collectors.toSet()), notices));
+ readers.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
             changes.add(new CatalogChange.DropSource(source.id()));
             catalog.apply(changes);
         }
