@@ -190,6 +190,24 @@ class HistoryTest {
     }
 
     @Test
+    void anOrderToGoOnIsTakenDuringRecoveryButNotObeyedIfThatFindsDamage() {
+        group.commit(300);
+        group.settle();
+        nodes().forEach(SimNode::kill);
+        first.disk().list("raft/checkpoints").forEach(file -> first.disk().delete("raft/checkpoints/" + file));
+        first.setOffloadTime(ofSeconds(1));
+        first.restart();
+        group.sim.runUntil(() -> status(first).startsWith("waiting to hear"));
+        second.restart();
+        group.sim.runUntil(() -> status(first).contains("recovering"));
+        assertThat(order(first, false)).isInstanceOf(Outcome.Done.class);
+        assertThat(order(second, false)).isInstanceOf(Outcome.Done.class);
+        group.sim.runFor(ofSeconds(30));
+
+        assertThat(status(first)).isEqualTo("waiting to hear from " + leader.name());
+    }
+
+    @Test
     void aVoterThatRestartsBeforeItHasCaughtUpStillKnowsThatItWasEmpty() {
         first.kill();
         first.disk().wipe();

@@ -266,7 +266,10 @@ final class CatalogEdit {
         if (!dependents.isEmpty()) {
             ViewDef first = dependents.iterator().next();
             boolean isSwitching = next.replacements.isPending(first.id())
-                    && next.replacements.draftOf(first).filter(next.replacements::isClosing).isPresent();
+                    && next.replacements
+                            .draftOf(first)
+                            .filter(next.replacements::isClosing)
+                            .isPresent();
             throw isSwitching ? changedMeanwhile("materialized view " + first.name()) : dependedOn(what, first);
         }
     }

@@ -151,7 +151,7 @@ public final class Replacements {
     }
 
     /** The definitions that have been asked for, and have yet to switch. */
- public List<ViewDef> requested() {
+    public List<ViewDef> requested() {
         return requests.stream().map(Request::view).toList();
     }
 

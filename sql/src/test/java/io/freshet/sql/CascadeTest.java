@@ -1,8 +1,5 @@
 package io.freshet.sql;
 
-import io.freshet.sql.bound.SystemObjects;
-import io.freshet.sql.bound.Environment;
-import io.freshet.sql.bound.Bound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,9 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -50,11 +50,14 @@ class CascadeTest {
 
     private void assertFails(String sql, SqlState state) {
         assertThatThrownBy(() -> run(sql))
-                .isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.state()).isEqualTo(state));
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(state));
     }
 
     private void run(String sql) {
         Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);
-        catalog = catalog.apply(((Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement()).changes());
+        catalog = catalog.apply(((Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of())
+                        .statement())
+                .changes());
     }
 }

@@ -67,6 +67,11 @@ public final class Grapevine {
         }
     }
 
+    /** Whether a link of this protocol only hears the membership, which a node that was replaced needs to know most of all. */
+    public static boolean isOnlyNews(String protocolId) {
+        return PROTOCOL.id().equals(protocolId);
+    }
+
     /** For a command: asks a few nodes once, and calls back when one has answered or all have refused. */
     public static void ask(Env env, Runnable done) {
         List<String> asked = Stream.of(Role.CONTROLLER, Role.GATEWAY)

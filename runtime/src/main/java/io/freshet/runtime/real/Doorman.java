@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.admin.Grapevine;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.Handshake.Claim;
 import io.freshet.runtime.real.Handshake.Side;
@@ -59,7 +60,9 @@ final class Doorman extends SimpleChannelInboundHandler<ByteBuf> {
         NodeSpec caller = host.locate(intent.from());
         if (!intent.to().equals(host.self.name())) {
             refuse(channel, "that address belongs to " + host.self.name(), false);
-        } else if (caller != null && !caller.address().equals(intent.fromAddress())) {
+        } else if (caller != null
+                && !caller.address().equals(intent.fromAddress())
+                && !Grapevine.isOnlyNews(intent.protocol())) {
             // A voter that was given up for lost must never vote beside its replacement.
             refuse(channel, "it knows " + caller.name() + " to be at " + caller.address() + ", not here", false);
         } else if (server == null) {

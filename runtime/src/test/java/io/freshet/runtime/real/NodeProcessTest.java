@@ -242,6 +242,22 @@ class NodeProcessTest {
     }
 
     @Test
+    void aVoterThatWasReplacedWhileItWasDownHearsOfThatFromItsPeers() throws Exception {
+        ClusterConfig first = config.withNodes(List.of(
+                NodeSpec.controller(1, "127.0.0.1", freePort()), NodeSpec.controller(2, "127.0.0.1", freePort())));
+        NodeSpec heir = first.node("controller-2").at("127.0.0.1", freePort());
+        config = first.with(first.membership().apply(Membership.Change.joining(List.of(heir))));
+        start("controller-1");
+        config = first;
+        Env old = start("controller-2");
+
+        while (old.config().epoch() == first.epoch()) {
+            Thread.sleep(20);
+        }
+        assertThat(old.config().node("controller-2").address()).isEqualTo(heir.address());
+    }
+
+    @Test
     void aCutStallsLinksWithBackPressureAndHealingLosesNothing() throws Exception {
         start("worker-1");
         Env other = start("worker-2");

@@ -1,7 +1,6 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.SqlError;
-import java.util.function.Predicate;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -28,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Binds CREATE and DROP to changes of the catalog. */
 final class DefinitionBinder {
@@ -218,7 +218,8 @@ final class DefinitionBinder {
             }
         }
         if (cascade) {
-            changes.addAll(giveUpReplacements(view -> dropped.contains(view.id()) || view.plan().readsAny(dropped), dropped, notices));
+            changes.addAll(giveUpReplacements(
+                    view -> dropped.contains(view.id()) || view.plan().readsAny(dropped), dropped, notices));
         }
         // Views come after what they read, so the reverse order drops dependents first.
         return changes.reversed();
@@ -228,13 +229,17 @@ final class DefinitionBinder {
     List<CatalogChange> giveUpReplacements(Predicate<ViewDef> isReached, Set<Long> droppedViews, List<String> notices) {
         List<CatalogChange> changes = new ArrayList<>();
         for (ViewDef request : catalog.replacements().requested()) {
-            if (isReached.test(request) && catalog.viewOfRelation(request.relation()).filter(view -> !droppedViews.contains(view.id())).isPresent()) {
+            if (isReached.test(request)
+                    && catalog.viewOfRelation(request.relation())
+                            .filter(view -> !droppedViews.contains(view.id()))
+                            .isPresent()) {
                 notices.add("drop cascades to the new definition of materialized view " + request.name());
                 changes.add(new CatalogChange.AbandonDrafts(
                         request.id(),
                         new SqlError(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "what the new definition of materialized view " + request.name() + " reads was dropped before the switch")));
+                                "what the new definition of materialized view " + request.name()
+                                        + " reads was dropped before the switch")));
             }
         }
         return changes;

@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import java.util.stream.Collectors;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -11,6 +10,7 @@ import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Checks a statement about a source against the catalog. What it needs of the servers is the gateway's to ask. */
 final class SourceBinder {
@@ -46,8 +46,12 @@ final class SourceBinder {
                     .filter(view -> drop.cascade() && view.sources().contains(name))
                     .toList();
             readers.forEach(view -> notices.add(DefinitionBinder.cascadesTo(view)));
-            changes.addAll(new DefinitionBinder(context).giveUpReplacements(view -> drop.cascade() && view.sources().contains(name), readers.stream().map(ViewDef::id).collect(Collectors.toSet()), notices));
- readers.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
+            changes.addAll(new DefinitionBinder(context)
+                    .giveUpReplacements(
+                            view -> drop.cascade() && view.sources().contains(name),
+                            readers.stream().map(ViewDef::id).collect(Collectors.toSet()),
+                            notices));
+            readers.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
             changes.add(new CatalogChange.DropSource(source.id()));
             catalog.apply(changes);
         }
