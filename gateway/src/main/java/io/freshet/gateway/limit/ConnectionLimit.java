@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
  * @param accepted past this, there is no room even to tell it so, and it is closed at once
  */
 public record ConnectionLimit(long served, long accepted) {
+    private static final long FEWEST_KEPT_FILES = 1024;
     private static final long MOST_KEPT_FILES = 8192;
 
     public static ConnectionLimit of(ClusterConfig config) {
@@ -23,7 +24,7 @@ public record ConnectionLimit(long served, long accepted) {
     }
 
     static ConnectionLimit of(long configured, long openFiles) {
-        long kept = Math.min(MOST_KEPT_FILES, openFiles / 2);
+        long kept = Math.min(openFiles / 2, Math.clamp(openFiles / 8, FEWEST_KEPT_FILES, MOST_KEPT_FILES));
         long served = Math.min(configured, openFiles - kept - kept / 4);
         return new ConnectionLimit(served, served + kept / 4);
     }
