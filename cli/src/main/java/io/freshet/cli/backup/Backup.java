@@ -16,6 +16,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.SourceReader.TableRows;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +58,9 @@ public final class Backup {
         for (int shard : config.shardMap().shards()) {
             // Views can be computed again, so a backup does without a shard whose voters are not at hand.
             if (cluster.isRunning() && cluster.holds(config.storeVoters(shard))) {
-                copyShard(cluster, admin, shard, backup);
+                try (FileChannel _ = cluster.folder().lockForCopy()) {
+                    copyShard(cluster, admin, shard, backup);
+                }
             }
         }
         backup.finish(manifest);

@@ -79,10 +79,23 @@ public record ClusterFolder(Path root) {
 
     /** Waits for other commands that start or stop this cluster's nodes. Closing the channel lets the next one in. */
     FileChannel lock() throws IOException {
-        Path file = Durably.createFolder(root.resolve("run")).resolve("lock");
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        return awaitLock("lock");
+    }
+
+    /** Waits for other backups, each of which would wake the voter that the other is copying. */
+    public FileChannel lockForCopy() throws IOException {
+        return awaitLock("copy.lock");
+    }
+
+    private FileChannel awaitLock(String name) throws IOException {
+        FileChannel channel = openLock(name);
         channel.lock();
         return channel;
+    }
+
+    private FileChannel openLock(String name) throws IOException {
+        Path file = Durably.createFolder(root.resolve("run")).resolve(name);
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     /** Keeps agents out of the folder, until the lock's channel is closed. */
@@ -101,8 +114,7 @@ public record ClusterFolder(Path root) {
     }
 
     private Optional<FileLock> tryLockForAgent() throws IOException {
-        Path file = Durably.createFolder(root.resolve("run")).resolve("agent.lock");
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = openLock("agent.lock");
         FileLock lock = channel.tryLock();
         if (lock == null) {
             channel.close();

@@ -14,6 +14,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +44,15 @@ final class ReplaceCommand extends ClusterCommand {
     void run() throws IOException {
         LocalCluster cluster = cluster();
         boolean isHere = host == null && cluster.config().layout() == null && !cluster.isRunByOthers();
+        boolean moves;
         try (Admin admin = new Admin(cluster.config())) {
             ClusterConfig config = admin.config();
             NodeSpec lost = config.node(name);
             requireReplaceable(lost, config, admin.statuses());
+            require(
+                    !isHere || cluster.processes().find(name).isEmpty(),
+                    name + " doesn't answer, but still has a process: end that first");
+            moves = !heirOf(lost, config).address().equals(lost.address());
             if (lost.role().isVoter() && !isKnownToBeGone(cluster)) {
                 requireOthersCaughtUp(lost, admin);
             }
@@ -58,10 +64,26 @@ final class ReplaceCommand extends ClusterCommand {
             cluster.folder().setAside(name).ifPresent(aside -> out().println("The old folder is now " + aside + "."));
             cluster().start(name);
             out().println(name + " is running, and fetches its data from the others.");
+        } else if (!moves) {
+            emptyInPlace(cluster);
         } else {
             out().println("The agent of that machine starts " + name + ". If it has none, copy "
                     + cluster.folder().configFile() + " there, and run freshet agent or freshet node.");
         }
+    }
+
+    /** The membership has not changed, so nothing tells the node's machine. */
+    private void emptyInPlace(LocalCluster cluster) throws IOException {
+        cluster.processes().kill(List.of(name));
+        Optional<Path> aside = cluster.folder().setAside(name);
+        // Its agent may have started it again meanwhile.
+        cluster.processes().kill(List.of(name));
+        out().println(
+                        aside.map(path -> "The old folder is now " + path + ", and " + name
+                                        + " is empty when it next starts.")
+                                .orElse(
+                                        name
+                                                + " keeps its address, and its folder is not here. If its machine still has that, move it aside."));
     }
 
     private static Membership admit(NodeSpec heir, Admin admin, Map<String, NodeStatus> answering) {

@@ -156,6 +156,19 @@ class LifecycleTest {
     }
 
     @Test
+    void aVoterThatIsOnlyPausedKeepsItsFolder() {
+        cluster.pause("shop-3");
+        try {
+            assertThat(cluster.freshet("replace", "shop-3").failed()).contains("still has a process");
+            assertThat(cluster.dir().resolve("shop-3")).isNotEmptyDirectory();
+        } finally {
+            cluster.resume("shop-3");
+        }
+        TestCluster.await(
+                "shop-3 is ready", () -> cluster.status("shop-3").get("ready").asBoolean());
+    }
+
+    @Test
     void aLostVoterIsDoneWithoutAndThenReplacedAtAnotherAddress() throws IOException {
         assertThat(cluster.freshet("replace", "shop-3").failed()).contains("shop-3 is running");
         cluster.kill("shop-3");

@@ -76,6 +76,7 @@ class MachinesTest {
         freshet("backup", "--to", backup).succeeded();
         int backedUp = rows;
 
+        aVoterThatCannotStartIsReplacedWhereItIs();
         theStoresBeginAgainThoughNoneCanStart(backup);
         Map<String, Long> before = pids();
         Program.freshet("restore", "--from", backup, "--dir", folder(2)).succeeded();
@@ -91,18 +92,33 @@ class MachinesTest {
     }
 
     private void theStoresBeginAgainThoughNoneCanStart(Path backup) throws IOException, SQLException {
-        for (NodeSpec voter : config(1).active(Role.STORE)) {
-            Path data =
-                    folder(voter.host().charAt(voter.host().length() - 1) - '0').resolve(voter.name());
-            Files.createFile(data.resolve("raft/origin/0"));
-        }
-        pids().forEach((node, pid) -> {
-            if (node.startsWith("store-")) {
-                ProcessHandle.of(pid).orElseThrow().destroyForcibly();
-            }
-        });
+        ruin(config(1).active(Role.STORE));
         freshet("restore", "--from", backup).succeeded();
         assertServes();
+    }
+
+    private void aVoterThatCannotStartIsReplacedWhereItIs() throws IOException {
+        NodeSpec voter = config(1).node("shop-1");
+        ruin(List.of(voter));
+        TestCluster.await(
+                "it is caught down, and replaced",
+                () -> Program.freshet("replace", voter.name(), "--dir", folderOf(voter))
+                                .status()
+                        == 0);
+        LocalCluster.open(folder(1)).awaitServing();
+    }
+
+    /** Kills voters, and makes every later start on their folders fail. */
+    private void ruin(List<NodeSpec> voters) throws IOException {
+        Map<String, Long> pids = pids();
+        for (NodeSpec voter : voters) {
+            Files.createFile(folderOf(voter).resolve(voter.name()).resolve("raft/origin/0"));
+            ProcessHandle.of(pids.get(voter.name())).orElseThrow().destroyForcibly();
+        }
+    }
+
+    private Path folderOf(NodeSpec node) {
+        return folder(Integer.parseInt(node.host().substring("127.0.0.".length())));
     }
 
     private void aNewHistoryRunsOnTheMachines(Path backup) throws IOException {

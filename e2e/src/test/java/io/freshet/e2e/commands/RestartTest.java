@@ -71,7 +71,8 @@ class RestartTest {
             cluster.kill("store-1-1");
             assertThat(Program.freshet("start", "store-1-1", "--dir", copy).failed())
                     .contains("other folders");
-            Program.freshet("replace", "store-1-1", "--dir", copy).succeeded();
+            assertThat(Program.freshet("replace", "store-1-1", "--dir", copy).succeeded())
+                    .contains("not here");
 
             assertThat(cluster.config().nodes()).noneMatch(node -> Files.exists(copy.resolve(node.name())));
             assertThat(cluster.status("worker-1").get("pid")).isNotNull().isNotEqualTo(before);
