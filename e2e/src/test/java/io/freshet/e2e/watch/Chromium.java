@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A real browser. It notes what its pages ask for, and what they complain of. */
-final class Chromium implements AutoCloseable {
+public final class Chromium implements AutoCloseable {
     private static final double PATIENCE_MILLIS = 120_000;
 
     final List<String> requests = new ArrayList<>();
@@ -29,7 +29,7 @@ final class Chromium implements AutoCloseable {
                     .setArgs(List.of("--disable-gpu", "--disable-quic")));
 
     /** A page that shares no remembered password with any other. */
-    Page open(String url) {
+    public Page open(String url) {
         PlaywrightAssertions.setDefaultAssertionTimeout(PATIENCE_MILLIS);
         Page page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1440, 1000));
         page.setDefaultTimeout(PATIENCE_MILLIS);

@@ -30,7 +30,7 @@ public record Site(int port, String user, String password) {
     }
 
     /** With the password, as the demo prints it. */
-    String consoleUrl() {
+    public String consoleUrl() {
         return "http://" + user + ":" + password + "@127.0.0.1:" + port + "/";
     }
 
