@@ -4,7 +4,7 @@
 
 | broken by | at first | now |
 | --- | --- | --- |
-| A count that overflows | Started, and took the `DROP` | |
+| A count that overflows, a view's row of 70 MB, or 72 MB of DDL in one transaction | Started, and took the `DROP` | |
 | A view of 900 MB on disks of 500 MB | The stores filled their disks again while they replayed their logs | Started, and served the other view after 17 s |
 | A catalog of 144 MB | The leader ran out of direct memory, sending it whole to five nodes | Started, and dropped a table after 13 s |
 | 4,000 small views | Started, but had no moments for minutes, so nothing could be read | Served after 81 s, on a busy machine |

@@ -14,7 +14,7 @@ Its replacement still did not return in 45 s, in some runs. The developer found 
 - A range that finished under two steps a second reported its steps as taking 0, so the slowest groups counted as quick enough to merge. It now reports the shorter of its last two.
 - A draft's 5 s began again whenever its lease changed hands, and its 10 s could be less than three of its steps. The wait is now kept, and four steps are allowed.
 
-The script was then ok with three times its rows, at a lag of 8.3 s.
+The script was then ok, once as it is and once with three times its rows, at a lag of 8.3 s.
 
 **Tests.** `StepLengthTest`, `StepTimesTest`, `DraftProgressTest` and `SlowViewsTest`, each seen failing with its fix undone.
 
