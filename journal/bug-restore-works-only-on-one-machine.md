@@ -16,6 +16,9 @@ the name of the voters' protocol, so an emptied voter can't fetch the old state 
 join. An agent refuses that file beside any node's data. Otherwise an operator who copied it into the old folder would have had the
 backup's rows added to the surviving ones.
 
+**A bug of the fix,** found by a tester who read it (`promise/store-that-missed-an-ordered-restore-fails-to-start`). In a cluster of `up` whose own file had missed
+the count, a voter heard of it while it started, and ended. Its keeper took that for a failed start. It now starts such a node again at once. `BackupTest` covers it.
+
 **Not chosen.** An order to each voter over its admin link needs no new field, but doesn't reach a voter that can't start, which is when
 a restore is wanted. Loading on one machine and copying the folders needs the whole cluster to fit there.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
+import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,8 @@ class BackupTest {
                             .succeeded()
                             .lines())
                     .containsExactly("13.50", "shop:2");
+
+            aVoterStartsThoughItsFileHasMissedARestore(cluster, backup);
 
             cluster.freshet("down").succeeded();
             refusesADamagedBackup(backup);
@@ -92,6 +95,15 @@ class BackupTest {
                 assertThat(e.getSQLState()).isEqualTo("54000");
             }
         }
+    }
+
+    private void aVoterStartsThoughItsFileHasMissedARestore(TestCluster cluster, Path backup) throws IOException {
+        Path copy = Files.createDirectory(scratch.resolve("copy"));
+        cluster.config().save(copy.resolve(ClusterConfig.FILE_NAME));
+        Program.freshet("restore", "--from", backup, "--dir", copy).succeeded();
+
+        cluster.freshet("restore", "--from", backup).succeeded();
+        assertThat(cluster.psql("SELECT * FROM total").succeeded()).isEqualTo("13.50");
     }
 
     private void refusesADamagedBackup(Path backup) throws IOException {
