@@ -13,6 +13,9 @@ folded away counted as unused, and was bound as NULL when it was gone.
 and keeps a reference for each enum in a cast. Views at any depth are planned again for another default collation or encoding. A table's column that is
 gone stands in as a value that is never NULL, and fails whatever takes it.
 
+**Failed attempts.** Types are equal whatever their labels' ids, so after a `RESYNC` of the same server the first version planned nothing again, and the next renaming
+changed what a literal meant. Another tester found that. The test had missed it, since it changed the table's copy along with the ids.
+
 **Test.** `LabelIdsTest`, `FollowedMeaningsTest` and `RenewalTest.aDroppedColumnThatCouldNotBeNullIsStillNotNull`. All failed before.
 
 **Cost.** A label that is renamed while the source is not followed, before a `RESYNC`, is no longer found. A view that names an enum of a source that it doesn't

@@ -14,7 +14,8 @@ rewrites the rest and the keys are looked for again, but not in a `HAVING` condi
 the primary key determines is a key of every set. A stored view that is planned again may still write its key in another way.
 
 **Failed attempts.** The first version took the result `i = 1 OR i = 3` for the key `i IN (1, 3)`, since the select list was searched without marks.
-16,000 random conditions then showed that it lacked the negations of `LIKE` and `IS DISTINCT FROM`.
+16,000 random conditions then showed that it lacked the negations of `LIKE` and `IS DISTINCT FROM`. A tester who had not written the code
+found that it split `HAVING` before matching, and so refused a key that is an `AND`.
 
 **Test.** Lines of `answers.sql` and `sessions.sql`, and `RenewalTest.aStoredViewMayWriteItsKeyInAnotherWay`. They failed before.
 

@@ -7,6 +7,8 @@
 **Fix.** A statement that turns out to read one twice is bound again, with a fence, unless it says `NOT MATERIALIZED`. Only a filter or an inner join
 gets the fence, since nothing else is mixed with a reader's joins. A bound on a rank and the conditions that can't fail still pass through it.
 
+**Failed attempts.** A tester who had not written the code found that the first version also fenced a recursion's own rows, which was then refused.
+
 **Test.** A line of `sessions.sql`, once and as a view. Both failed before.
 
 **Cost.** Such a statement is bound twice, and the query's joins are made before its readers'.

@@ -3,8 +3,10 @@ package io.freshet.plan;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.resolve.Zoning;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,15 @@ public record ColumnDef(
 
     public static List<SqlType> types(List<ColumnDef> columns) {
         return columns.stream().map(ColumnDef::type).toList();
+    }
+
+    /** The ids of the labels of the enums among these types, which no type's equality looks at. */
+    public static List<Long> labelIds(List<SqlType> types) {
+        return types.stream()
+                .flatMap(type -> type.scalar().detail() instanceof TypeDetail.Enumeration labels
+                        ? labels.ids().stream()
+                        : Stream.empty())
+                .toList();
     }
 
     /** The columns as they are read and written in a time zone, where null is UTC. */

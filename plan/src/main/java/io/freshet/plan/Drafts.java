@@ -68,11 +68,19 @@ final class Drafts {
                 && kept.isOfThisDialect() == base.isOfThisDialect()
                 && kept.plan().equals(plan)
                 && kept.columns().equals(base.columns())
-                && kept.sql().equals(base.sql())) {
+                && kept.sql().equals(base.sql())
+                && (!base.isOfThisDialect() || labelIds(kept).equals(labelIds(base)))) {
             return kept;
         }
         long id = (Hashing.combine(base.id(), version) >>> 2) | DERIVED_ID_BIT;
         return base.withPlan(id, plan, Catalog.sourcesOf(plan, this::resolve));
+    }
+
+    private static List<Long> labelIds(ViewDef view) {
+        return ColumnDef.labelIds(view.meanings().stream()
+                .flatMap(known -> known.columns().stream())
+                .map(Reference.Column::type)
+                .toList());
     }
 
     private ViewDef resolve(String name) {

@@ -172,7 +172,10 @@ public final class FollowedTables {
 
     private boolean isChanged(TableDef bound) {
         return catalog.followed(bound.source()).isPresent()
-                && !catalog.table(bound.id()).equals(Optional.of(bound));
+                && catalog.table(bound.id())
+                        .filter(now -> now.equals(bound)
+                                && ColumnDef.labelIds(now.types()).equals(ColumnDef.labelIds(bound.types())))
+                        .isEmpty();
     }
 
     private List<TableDef> tablesOf(ViewDef view) {

@@ -47,8 +47,13 @@ class FollowedMeaningsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SELECT k FROM shop.orders WHERE state = '%s'", "SELECT k, '%s'::state::text FROM shop.orders"})
+            strings = {
+                "SELECT k FROM shop.orders WHERE state = '%s'",
+                "SELECT k, '%s'::state::text FROM shop.orders",
+                "SELECT k FROM orders WHERE state = '%s'"
+            })
     void aLabelIsFollowedThroughRenamingsAndNewIds(String query) {
+        create("orders", "SELECT * FROM shop.orders");
         create("v", query.formatted("paid"));
 
         follow(List.of("paid", "settled"), 1, null);
@@ -102,7 +107,7 @@ class FollowedMeaningsTest {
                         "orders",
                         List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("state", state)),
                         List.of(0))
-                .with(new Upstream(10, List.of(1L, 2L), 0, firstId, false, Upstream.Heirs.NONE, collation, null)));
+                .with(new Upstream(10, List.of(1L, 2L), 0, 0, false, Upstream.Heirs.NONE, collation, null)));
         List<CatalogChange.Replanned> views =
                 Replanner.replan(catalog.withTables("shop", tables), "shop", ids::incrementAndGet);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, ids.incrementAndGet(), tables, views));

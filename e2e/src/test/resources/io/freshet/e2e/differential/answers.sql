@@ -167,6 +167,7 @@ SELECT c, NOT c IS NOT NULL, c IS NOT NULL FROM unnest('{1,NULL}'::int[]) c GROU
 SELECT i, NOT i NOT IN (1, 3), i NOT IN (1, 3), i = 1 OR i = 3 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i IN (1, 3)) ORDER BY 1, 2
 SELECT s, NOT s LIKE 'a%', NOT s NOT LIKE 'a%' FROM unnest('{a,b}'::text[]) s GROUP BY s, ROLLUP (s NOT LIKE 'a%') ORDER BY 1, 2
 SELECT i, NOT i IS DISTINCT FROM 1 FROM generate_series(1, 2) i GROUP BY i, ROLLUP (NOT i IS NOT DISTINCT FROM 1) ORDER BY 1, 2
+SELECT i BETWEEN 1 AND 2, count(*) FROM generate_series(1, 3) i GROUP BY ROLLUP (1) HAVING i BETWEEN 1 AND 2
 SELECT i, NOT (i >= 2 OR i < 0) FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i < 2 AND i >= 0) ORDER BY 1, 2
 SELECT i, CASE WHEN true THEN i END + 2, i + (1 + 1), (SELECT i + 2) FROM generate_series(1, 2) i GROUP BY i, ROLLUP (i + 2) ORDER BY 1, 2
 
@@ -179,6 +180,9 @@ SELECT (SELECT i + 1) FROM generate_series(1, 2) i GROUP BY i + 1
 SELECT i IS NOT NULL, NOT i IS NULL, i + (1 + 1), i + 2 IN (SELECT 3) FROM generate_series(1, 2) i GROUP BY 1, 2, 3, i + 2 ORDER BY 3
 SELECT i + 1 FROM generate_series(1, 2) i JOIN (VALUES (1::bigint)) v (i) USING (i) GROUP BY i
 SELECT int8(i) + 1 FROM generate_series(1, 2) i GROUP BY i::bigint ORDER BY 1
+
+-- A fence within a recursive term
+WITH RECURSIVE r (n) AS (SELECT 1 UNION (WITH y AS MATERIALIZED (SELECT n FROM r WHERE n < 5) SELECT n + 1 FROM y)) SELECT n FROM r
 
 -- A star within a row stands for its columns
 SELECT row_to_json(ROW(t.*))::text, to_jsonb((t.*, 5)), to_jsonb(ROW(t)) FROM (VALUES (1, 'a')) t (id, v)

@@ -92,8 +92,7 @@ final class Grouping {
         if (simplifiedKeys.isEmpty()) {
             return rewrite(having);
         }
-        return Exprs.and(Lists.map(Exprs.conjuncts(having), conjunct -> {
-            Expr test = asWritten(conjunct);
+        return Exprs.and(Lists.map(Exprs.conjuncts(asWritten(having)), test -> {
             boolean early = !Exprs.anyMatch(
                     test, part -> part instanceof Column && !sets.stream().allMatch(set -> set.contains(part)));
             return early ? Unwritten.plain(test) : afterSimplifying(test);

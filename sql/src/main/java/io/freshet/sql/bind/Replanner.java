@@ -144,7 +144,9 @@ public final class Replanner {
         boolean inputChanged = false;
         for (Plan.ViewScan scan : view.plan().find(Plan.ViewScan.class)) {
             ViewDef input = catalog.view(scan.viewId()).orElseThrow();
-            inputChanged |= !nextOf(input).columns().equals(input.columns());
+            ViewDef coming = nextOf(input);
+            inputChanged |= !coming.columns().equals(input.columns())
+                    || !ColumnDef.labelIds(coming.types()).equals(ColumnDef.labelIds(input.types()));
         }
         return inputChanged || isDue.test(view);
     }

@@ -171,8 +171,9 @@ public final class Rel {
     public boolean needsFence() {
         return switch (step) {
             case Step.Project project -> project.input().needsFence();
-            case Step.Filter _ -> true;
-            case Step.Join join -> join.kind() == JoinKind.INNER;
+            // Nothing that looks at several rows may stand over a recursion's own.
+            case Step.Filter _ -> !readsRecursion();
+            case Step.Join join -> join.kind() == JoinKind.INNER && !readsRecursion();
             default -> false;
         };
     }
