@@ -19,6 +19,9 @@ backup's rows added to the surviving ones.
 **A bug of the fix,** found by a tester who read it (`promise/store-that-missed-an-ordered-restore-fails-to-start`). In a cluster of `up` whose own file had missed
 the count, a voter heard of it while it started, and ended. Its keeper took that for a failed start. It now starts such a node again at once. `BackupTest` covers it.
 
+**Another,** by the same tester (`lost/apply-opens-an-unfinished-new-history`). `apply` gave an interrupted new history its gateways, and so opened it half loaded. It now needs
+a mark that the restore leaves once everything is in. `MachinesTest` covers it.
+
 **Not chosen.** An order to each voter over its admin link needs no new field, but doesn't reach a voter that can't start, which is when
 a restore is wanted. Loading on one machine and copying the folders needs the whole cluster to fit there.
 

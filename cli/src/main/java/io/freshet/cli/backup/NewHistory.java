@@ -103,9 +103,7 @@ public final class NewHistory {
         try (Steering steering = new Steering(LocalCluster.open(dir), progress)) {
             steering.apply(layout);
         }
-        LocalCluster cluster = LocalCluster.open(dir);
-        cluster.folder().saveUrl(cluster.config());
-        return cluster;
+        return LocalCluster.open(dir);
     }
 
     private ClusterConfig configOf(List<NodeSpec> nodes) {
@@ -159,6 +157,7 @@ public final class NewHistory {
         cluster.awaitServing();
         progress.accept("Loading the backup");
         load(cluster.config());
+        Durably.writePrivately(cluster.folder().loadedMark(), new byte[0]);
     }
 
     private static List<String> namesOf(LocalCluster cluster) {

@@ -9,6 +9,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
@@ -69,6 +70,11 @@ public record ClusterFolder(Path root) {
         return root.resolve("unfinished-restore");
     }
 
+    /** A new history on several machines has it from when everything is loaded until its gateways have joined. */
+    public Path loadedMark() {
+        return root.resolve("loaded-restore");
+    }
+
     Path pidFile(String node) {
         return root.resolve("run").resolve(node + ".pid");
     }
@@ -120,6 +126,12 @@ public record ClusterFolder(Path root) {
             channel.close();
         }
         return Optional.ofNullable(lock);
+    }
+
+    /** Whether this is the file of a new history on several machines, which gets its gateways once it has been loaded. */
+    public static boolean awaitsGateways(ClusterConfig config) {
+        return config.get(ClusterSetting.HISTORY_BASE) > 0
+                && config.names(Role.GATEWAY).isEmpty();
     }
 
     /**

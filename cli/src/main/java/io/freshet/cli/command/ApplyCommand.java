@@ -2,6 +2,7 @@ package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Placer;
@@ -34,6 +35,9 @@ final class ApplyCommand extends ClusterCommand {
         LocalCluster cluster = cluster();
         ClusterConfig file = cluster.config();
         Blueprint written = file.layout();
+        require(
+                !isNew || !ClusterFolder.awaitsGateways(file),
+                "this is the file of a restore, which places its own nodes");
         if (written != null && (isNew || file.nodes().isEmpty())) {
             found(cluster, size.over(written));
             return;

@@ -8,9 +8,7 @@ import io.freshet.cli.cluster.NodeProcesses;
 import io.freshet.cli.status.Admin;
 import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
-import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileLock;
@@ -74,9 +72,7 @@ public final class Agent implements AutoCloseable {
         this.log = log;
         this.sole = folder.lockForAgent();
         cluster.settleFolders();
-        // A new history gets its gateways once it has been loaded.
-        if (config.get(ClusterSetting.HISTORY_BASE) > 0
-                && config.names(Role.GATEWAY).isEmpty()) {
+        if (ClusterFolder.awaitsGateways(config)) {
             folder.claimForNewHistory(config);
         }
         this.admin = new Admin(config);

@@ -15,8 +15,10 @@ import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
+import io.freshet.runtime.real.Durably;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +62,12 @@ public final class Steering implements AutoCloseable {
 
     /** The new nodes catch up before any old one starts to drain. */
     public void apply(Blueprint layout) throws IOException {
-        Membership.Change change = Placer.change(layout, refresh());
+        ClusterConfig now = refresh();
+        require(
+                !ClusterFolder.awaitsGateways(now)
+                        || (Files.exists(folder.loadedMark()) && !Files.exists(folder.unfinishedMark())),
+                "this cluster is a restore that has not finished: run that command again");
+        Membership.Change change = Placer.change(layout, now);
         if (!change.join().isEmpty()) {
             progress.accept("Joining: "
                     + describe(change.join().stream().map(NodeSpec::name).toList()));
@@ -73,6 +80,10 @@ public final class Steering implements AutoCloseable {
                 .toList();
         if (admin.config().runsInOneFolder() && !cluster.isRunByOthers()) {
             cluster.with(admin.config()).startStopped(joined);
+        }
+        if (Files.exists(folder.loadedMark())) {
+            folder.saveUrl(admin.config());
+            Durably.delete(folder.loadedMark());
         }
         awaitReady(joined, Map.of());
         drain(change.drain());

@@ -86,6 +86,7 @@ class MachinesTest {
         assertServes();
 
         stopAgents();
+        anInterruptedNewHistoryCannotBeOpened(backup);
         aNewHistoryRunsOnTheMachines(backup);
         rows = backedUp;
         assertServes();
@@ -121,19 +122,54 @@ class MachinesTest {
         return folder(Integer.parseInt(node.host().substring("127.0.0.".length())));
     }
 
-    private void aNewHistoryRunsOnTheMachines(Path backup) throws IOException {
+    private void anInterruptedNewHistoryCannotBeOpened(Path backup) throws IOException {
         FileTrees.delete(folder(1));
-        CompletableFuture<Program.Result> restore = CompletableFuture.supplyAsync(
-                () -> freshet("restore", "--from", backup, "--new-history", "--machines", "127.0.0.[2-4]"));
+        Process restore = new ProcessBuilder(
+                        Program.FRESHET,
+                        "restore",
+                        "--from",
+                        backup.toString(),
+                        "--dir",
+                        folder(1).toString(),
+                        "--new-history",
+                        "--machines",
+                        "127.0.0.[2-4]")
+                .start();
+        try {
+            awaitClusterFile();
+        } finally {
+            restore.destroyForcibly().onExit().join();
+        }
+        startAgentsAfresh();
+        LocalCluster.open(folder(1)).awaitServing();
+        for (int machine : List.of(1, 2)) {
+            assertThat(Program.freshet("apply", "--dir", folder(machine)).failed())
+                    .contains("has not finished");
+        }
+        stopAgents();
+    }
+
+    private void awaitClusterFile() {
         TestCluster.await(
                 "the new file is written", () -> Files.exists(folder(1).resolve(ClusterConfig.FILE_NAME)));
-        startAgent(2);
-        assertThat(agents.get(2).onExit().join().exitValue()).isNotZero();
-        assertThat(folder(2).resolve("agent.log")).content().contains("needs empty folders");
+    }
+
+    private void startAgentsAfresh() throws IOException {
         for (int machine = 2; machine <= 4; machine++) {
             FileTrees.delete(folder(machine));
             startAgent(machine);
         }
+    }
+
+    private void aNewHistoryRunsOnTheMachines(Path backup) throws IOException {
+        FileTrees.delete(folder(1));
+        CompletableFuture<Program.Result> restore = CompletableFuture.supplyAsync(
+                () -> freshet("restore", "--from", backup, "--new-history", "--machines", "127.0.0.[2-4]"));
+        awaitClusterFile();
+        startAgent(2);
+        assertThat(agents.get(2).onExit().join().exitValue()).isNotZero();
+        assertThat(folder(2).resolve("agent.log")).content().contains("needs empty folders");
+        startAgentsAfresh();
         restore.join().succeeded();
         assertThat(config(1).nodes()).extracting(NodeSpec::host).containsOnly("127.0.0.2", "127.0.0.3", "127.0.0.4");
     }
