@@ -1,12 +1,11 @@
 package io.freshet.storage;
 
 import io.freshet.core.storage.DiskMap;
-import io.freshet.runtime.Env;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a {@link Storage} keeps within its memory. Only that calls these methods. */
-public interface Spillable {
+public sealed interface Spillable permits SpillingMap, Tenant {
     /** Lists some. One that is no longer listed needs no closing. */
     @FunctionalInterface
     interface Owner {
@@ -21,7 +20,4 @@ public interface Spillable {
 
     @Nullable
     DiskMap onDisk();
-
-    /** Moves what is in memory to disk, off the loop. It can be used meanwhile. No other spill is under way. */
-    void spill(Env env, Runnable done);
 }

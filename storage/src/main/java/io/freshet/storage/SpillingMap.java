@@ -203,7 +203,7 @@ public final class SpillingMap implements RowMap, Spillable {
         return lower != null && lower.spilled != null && lower.spilled.files().slot == null;
     }
 
-    @Override
+    /** Moves what is in memory to disk, off the loop. It can be used meanwhile. No other spill is under way. */
     public void spill(Env env, Runnable done) {
         MapImage whole = freeze();
         Lower below = Check.notNull(lower, "a frozen map's lower part");

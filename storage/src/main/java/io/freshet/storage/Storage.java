@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +33,12 @@ public final class Storage {
 
     private static final int MOST_PACKED_SHARE = 4;
 
+    /** Past this many, tenants of any size share a volume. Each takes a dozen of the files that a gateway's clients need too. */
+    private static final int MANY_VOLUMES = 16;
+
+    /** Spilling less would free no more than it takes to find it again. */
+    private static final int LEAST_TENANT_BYTES = 4 << 10;
+
     /** The maps are measured whenever this share of the memory has been written. */
     private static final int MEASURED_SHARE = 32;
 
@@ -43,6 +51,7 @@ public final class Storage {
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
     private final Packs packs = new Packs();
+    private Volume shared = new Volume();
     private Set<DiskMap> onDisk = Set.of();
     private Runnable onShrunk = () -> {};
 
@@ -167,18 +176,46 @@ public final class Storage {
         if (!waitingSaves.isEmpty()) {
             busy = true;
             waitingSaves.remove().run();
-        } else if (heapBytes > limitBytes && census.biggest != null) {
-            spill(census, census.biggest);
-        } else {
+        } else if (heapBytes > limitBytes && census.biggest instanceof SpillingMap map) {
+            spill(census, map);
+        } else if (heapBytes > limitBytes
+                && census.biggest instanceof Tenant tenant
+                && census.biggestBytes >= LEAST_TENANT_BYTES) {
+            spill(census, tenant);
+        } else if (!moveOutOfSparseVolume(census)) {
             pack(packs.stragglers(census.packable));
         }
     }
 
-    private void spill(Census census, Spillable biggest) {
-        boolean worthFiles = census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE;
-        if (biggest instanceof SpillingMap map
-                ? map.hasOwnFiles() || !fitsAPack(map) || (worthFiles && onDisk.size() < MANY_ON_DISK)
-                : worthFiles) {
+    private boolean isWorthFiles(Census census) {
+        return census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE;
+    }
+
+    private void spill(Census census, Tenant biggest) {
+        Volume volume = biggest.volume();
+        if (volume == null) {
+            volume = isWorthFiles(census) && onDisk.size() < MANY_VOLUMES ? new Volume() : shared;
+        }
+        busy = true;
+        biggest.spillInto(volume, env, this::onIdle);
+    }
+
+    private boolean moveOutOfSparseVolume(Census census) {
+        if (shared.isSparse(census.bytesIn(shared))) {
+            shared = new Volume();
+        }
+        for (Map.Entry<Volume, List<Tenant>> tenants : census.tenants.entrySet()) {
+            if (tenants.getKey().isSparse(census.bytesIn(tenants.getKey()))) {
+                busy = true;
+                tenants.getValue().getFirst().spillInto(shared, env, this::onIdle);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void spill(Census census, SpillingMap biggest) {
+        if (biggest.hasOwnFiles() || !fitsAPack(biggest) || (isWorthFiles(census) && onDisk.size() < MANY_ON_DISK)) {
             busy = true;
             biggest.spill(env, this::onIdle);
         } else {
@@ -217,8 +254,19 @@ public final class Storage {
         @Nullable
         Spillable biggest;
 
+        final Map<Volume, List<Tenant>> tenants = new LinkedHashMap<>();
+
+        long bytesIn(Volume volume) {
+            return tenants.getOrDefault(volume, List.of()).stream()
+                    .mapToLong(Tenant::byteSize)
+                    .sum();
+        }
+
         @Override
         public void accept(Spillable map) {
+            if (map instanceof Tenant tenant && tenant.volume() != null) {
+                tenants.computeIfAbsent(tenant.volume(), _ -> new ArrayList<>()).add(tenant);
+            }
             bytes += map.byteSize();
             long inMemory = map.heapBytes();
             heapBytes += inMemory;

@@ -7,6 +7,8 @@ import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowCounts;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Env;
+import io.freshet.storage.Volume;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.RowSum;
 import java.nio.ByteBuffer;
@@ -14,16 +16,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows with their counts on disk at one time, in the order of their key's hash and then of their own places. So the rows of
- * one key lie together, and can be read a stretch of places at a time however many they are. Any thread may read it.
+ * Rows with their counts on disk, in the order of their key's hash and then of their own places. So the rows of
+ * one key lie together, and can be read a stretch of places at a time however many they are.
  */
 final class DiskIndex {
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
-    private static final int TALLY_BITS = 11;
+    private static final int MAX_TALLIES = 2048;
+    private static final int BYTES_PER_TALLY = 128;
 
     /** Sorting takes several times the memory of the rows, so they are sorted in this many bits' worth of parts. */
     private static final int PART_BITS = 6;
@@ -33,47 +37,75 @@ final class DiskIndex {
     private record Change(byte[] key, long diff) {}
 
     private final KeyColumns columns;
-    private final DiskMap map;
-    private final DiskMap.Snapshot entries;
+    private final Volume volume;
+    private final int slot;
 
     /** The size of the rows by the first bits of their key's hash, which bounds a lookup before it reads anything. */
     private final long[] tallies;
 
     private final long byteSize;
 
-    /** Takes an empty map. */
-    DiskIndex(KeyColumns columns, DiskMap map) {
-        this(columns, map, new long[1 << TALLY_BITS]);
-    }
-
-    private DiskIndex(KeyColumns columns, DiskMap map, long[] tallies) {
+    private DiskIndex(KeyColumns columns, Volume volume, int slot, long[] tallies) {
         this.columns = columns;
-        this.map = map;
-        this.entries = map.snapshot();
+        this.volume = volume;
+        this.slot = slot;
         this.tallies = tallies;
         this.byteSize = Arrays.stream(tallies).sum();
     }
 
-    DiskMap map() {
-        return map;
+    /** There may be thousands of small ones, whose tallies must take far less than their rows did. */
+    static DiskIndex empty(KeyColumns columns, Volume volume, long expectedBytes) {
+        long tallies = Long.highestOneBit(Math.clamp(expectedBytes / BYTES_PER_TALLY, 2, MAX_TALLIES));
+        return new DiskIndex(columns, volume, volume.newSlot(), new long[(int) tallies]);
+    }
+
+    Volume volume() {
+        return volume;
     }
 
     long byteSize() {
         return byteSize;
     }
 
+    /** This must be the latest. The result stays as it is, and any thread may read it. */
     Changes rowsWith(Slice key) {
         long hash = key.hash();
         long bytes = tallies[tallyOf(hash)];
-        return bytes == 0 ? Changes.NONE : new Changes(List.of(), List.of(RowCounts.of(new OfKey(hash, bytes))));
+        return bytes == 0
+                ? Changes.NONE
+                : new Changes(List.of(), List.of(RowCounts.of(new OfKey(volume.read(slot), hash, bytes))));
     }
 
-    /** Writes the changes, and gives the index that has them. This one must be the latest. */
-    DiskIndex plus(List<RowBatch> changes) {
+    /** Writes the changes off the loop, and gives the index that has them in {@code target}. This must be the latest. */
+    void write(Env env, Volume target, List<RowBatch> changes, Consumer<DiskIndex> done) {
+        boolean moves = !target.equals(volume);
+        int targetSlot = moves ? target.newSlot() : slot;
+        DiskMap.Snapshot left = moves ? volume.read(slot) : null;
+        target.write(
+                env,
+                targetSlot,
+                files -> {
+                    if (left != null) {
+                        files.write(writer -> left.scan(new byte[0], null, (key, count) -> {
+                            writer.write(key, count);
+                            return true;
+                        }));
+                    }
+                    return new DiskIndex(columns, target, targetSlot, write(files, changes));
+                },
+                after -> {
+                    target.count(after.byteSize - (moves ? 0 : byteSize));
+                    done.accept(after);
+                });
+    }
+
+    /** Returns the new tallies. */
+    private long[] write(Volume.Slot files, List<RowBatch> changes) {
         long[] after = tallies.clone();
-        map.write(writer ->
-                partsOf(changes).forEach(part -> inOrder(part.take()).forEach(change -> write(change, writer, after))));
-        return new DiskIndex(columns, map, after);
+        DiskMap.Snapshot entries = files.snapshot();
+        files.write(writer -> partsOf(changes)
+                .forEach(part -> inOrder(part.take()).forEach(change -> write(change, entries, writer, after))));
+        return after;
     }
 
     private List<Batches> partsOf(List<RowBatch> changes) {
@@ -103,7 +135,7 @@ final class DiskIndex {
         return changes;
     }
 
-    private void write(Change change, DiskMap.Writer writer, long[] sizes) {
+    private void write(Change change, DiskMap.Snapshot entries, DiskMap.Writer writer, long[] sizes) {
         byte[] before = entries.get(change.key);
         long count = Math.addExact(before == null ? 0 : RowFormat.word(before, 0), change.diff);
         int entriesAdded = (count == 0 ? 0 : 1) - (before == null ? 0 : 1);
@@ -112,8 +144,8 @@ final class DiskIndex {
         writer.write(change.key, count == 0 ? null : Arrays.copyOf(word, RowFormat.putWord(word, 0, count)));
     }
 
-    private static int tallyOf(long hash) {
-        return (int) (hash >>> (Long.SIZE - TALLY_BITS));
+    private int tallyOf(long hash) {
+        return (int) (hash >>> (Long.SIZE - Integer.numberOfTrailingZeros(tallies.length)));
     }
 
     private static byte[] keyOnDisk(long hash, long place, Slice row) {
@@ -125,11 +157,13 @@ final class DiskIndex {
     }
 
     /** The rows of one hash. Its sizes are upper bounds. */
-    private final class OfKey implements RowMapView {
+    private static final class OfKey implements RowMapView {
+        private final DiskMap.Snapshot entries;
         private final long hash;
         private final long bytes;
 
-        OfKey(long hash, long bytes) {
+        OfKey(DiskMap.Snapshot entries, long hash, long bytes) {
+            this.entries = entries;
             this.hash = hash;
             this.bytes = bytes;
         }

@@ -4,8 +4,8 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.disk.Disk;
-import io.freshet.storage.Spillable;
+import io.freshet.storage.Tenant;
+import io.freshet.storage.Volume;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link RowIndex} over what it has moved to disk. Signed changes add up in any order, so a change is only noted in memory,
  * and never waits for the disk.
  */
-final class ViewIndex implements Spillable {
+final class ViewIndex implements Tenant {
     private final KeyColumns columns;
 
     /** They take no more changes, and go to disk with the next spill. */
@@ -82,21 +82,23 @@ final class ViewIndex implements Spillable {
 
     @Override
     public @Nullable DiskMap onDisk() {
-        return spilled == null ? null : spilled.map();
+        return spilled == null ? null : spilled.volume().map();
     }
 
     @Override
-    public void spill(Env env, Runnable done) {
+    public @Nullable Volume volume() {
+        return spilled == null ? null : spilled.volume();
+    }
+
+    @Override
+    public void spillInto(Volume volume, Env env, Runnable done) {
+        DiskIndex before = spilled == null ? DiskIndex.empty(columns, volume, heapBytes()) : spilled;
         freeze();
-        List<RowBatch> changes = frozenRows();
-        DiskIndex before = spilled;
-        Disk disk = env.disk();
-        env.<DiskIndex>offload(
-                () -> (before == null ? new DiskIndex(columns, disk.newMap()) : before).plus(changes), after -> {
-                    spilled = after;
-                    frozen.clear();
-                    done.run();
-                });
+        before.write(env, volume, frozenRows(), after -> {
+            spilled = after;
+            frozen.clear();
+            done.run();
+        });
     }
 
     private void freeze() {

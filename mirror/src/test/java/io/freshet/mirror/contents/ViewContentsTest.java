@@ -8,6 +8,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -20,13 +21,16 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import io.freshet.storage.Spillable;
 import io.freshet.storage.Storage;
 import io.freshet.store.rows.RowBag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +116,46 @@ class ViewContentsTest {
                         .sum())
                 .as("rows read for one key")
                 .isLessThan(2000);
+    }
+
+    @Test
+    void manySpilledViewsShareFewFilesAndLeaveThemWhenMostHaveGone() {
+        List<ViewContents> views = new ArrayList<>();
+        var _ = storage.watchSpillables(visitor -> views.forEach(view -> view.forEachSpillable(visitor)));
+        for (long view = 0; view < 100; view++) {
+            contents = new ViewContents(env, storage, KeyColumns.NONE, 0);
+            views.add(contents);
+            for (long id = 0; id < 300; id++) {
+                add(1, 1000 * view + id, "1", "x".repeat(100));
+            }
+            contents.startSpilling();
+            sim.runFor(Duration.ofMillis(600));
+        }
+        assertThat(views.stream().map(ViewContentsTest::filesOf).filter(Objects::nonNull))
+                .hasSizeGreaterThan(90);
+        assertThat(views.stream().map(ViewContentsTest::filesOf).distinct()).hasSizeLessThan(20);
+
+        contents = views.get(50);
+        DiskMap shared = filesOf(contents);
+        Changes before = contents.candidates(Filter.compile(VIEW, Exprs.TRUE));
+        add(-1, 50_000, "1", "x".repeat(100));
+        views.retainAll(List.of(contents, views.get(51)));
+        sim.runFor(Duration.ofSeconds(2));
+
+        assertThat(filesOf(contents)).isNotNull().isNotSameAs(shared);
+        assertThat(ids(Exprs.TRUE))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(50_001, 50_300).boxed().toList());
+        assertThat(before.pieces().toList().stream().mapToInt(RowBatch::size).sum())
+                .isEqualTo(300);
+        contents = views.getLast();
+        assertThat(ids(Exprs.TRUE)).hasSize(300).allMatch(id -> id / 1000 == 51);
+    }
+
+    private static @Nullable DiskMap filesOf(ViewContents view) {
+        List<Spillable> indexes = new ArrayList<>();
+        view.forEachSpillable(indexes::add);
+        return indexes.getFirst().onDisk();
     }
 
     @Test
