@@ -31,6 +31,10 @@ public sealed interface CatalogChange {
     @Tag(20)
     record RequireRevision(long table, int revision) implements CatalogChange {}
 
+    /** Fails if the name of a table, view or index that a transaction drops has come to stand for another. */
+    @Tag(40)
+    record RequireNoSuccessor(long id, String schema, String name) implements CatalogChange {}
+
     @Tag(6)
     record DropTable(long id) implements CatalogChange {}
 

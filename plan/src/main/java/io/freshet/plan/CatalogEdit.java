@@ -36,6 +36,7 @@ final class CatalogEdit {
                         throw alteredMeanwhile(table);
                     });
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+                case CatalogChange.RequireNoSuccessor dropped -> require(dropped);
                 case CatalogChange.PassFence fence -> pass(fence);
                 case CatalogChange.FollowTables follow ->
                     followed(follow.source()).ifPresent(source -> follow(source, follow));
@@ -153,6 +154,16 @@ final class CatalogEdit {
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE,
                 "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
+    }
+
+    private void require(CatalogChange.RequireNoSuccessor dropped) {
+        String name = dropped.name();
+        Optional<Long> holder = dropped.schema().equals(Catalog.VIEW_SCHEMA)
+                ? next.view(name).map(ViewDef::relation).or(() -> next.index(name).map(IndexDef::id))
+                : next.table(dropped.schema(), name).map(TableDef::id);
+        if (holder.isPresent() && holder.get() != dropped.id()) {
+            throw changedMeanwhile(dropped.schema() + "." + name);
+        }
     }
 
     private void pass(CatalogChange.PassFence fence) {

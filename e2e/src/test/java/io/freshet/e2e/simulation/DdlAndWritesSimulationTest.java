@@ -137,6 +137,21 @@ class DdlAndWritesSimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        DROP TABLE a.again           | CREATE TABLE a.again (id int PRIMARY KEY)
+        DROP MATERIALIZED VIEW again | CREATE MATERIALIZED VIEW again AS TABLE a.old
+        DROP INDEX again             | CREATE INDEX again ON indexed (x)
+        """)
+    void aDropDoesNotCommitAndLeaveWhatWasMadeAgainMeanwhile(String drop, String create) {
+        start(1);
+        succeed(one, "CREATE MATERIALIZED VIEW indexed AS TABLE a.old; " + create);
+        succeed(one, "BEGIN; " + drop);
+        succeed(two, drop + "; " + create);
+        assertThat(one.run("COMMIT").state()).isEqualTo("40001");
+        succeed(one, drop);
+    }
+
     @Test
     void ddlWhoseGatewayIsHeldUpBehindItsFenceIsAborted() {
         start(1);

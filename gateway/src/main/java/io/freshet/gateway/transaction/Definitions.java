@@ -76,6 +76,7 @@ public final class Definitions {
         Catalog before = catalog();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
         overlaid = overlaid.apply(tentatively(more));
+        more.forEach(change -> guardOf(change, before).ifPresent(changes::add));
         changes.addAll(more);
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
@@ -103,6 +104,22 @@ public final class Definitions {
                     SqlState.READ_ONLY_SQL_TRANSACTION,
                     "source \"" + table.source() + "\" is read-only: change " + table.name() + " in PostgreSQL");
         }
+    }
+
+    /** A drop goes by id, and would do nothing if another transaction had made its object again. */
+    private static Optional<CatalogChange> guardOf(CatalogChange change, Catalog catalog) {
+        return switch (change) {
+            case CatalogChange.DropTable(long id) ->
+                catalog.table(id).map(table -> new CatalogChange.RequireNoSuccessor(id, table.source(), table.name()));
+            case CatalogChange.DropView(long id) ->
+                catalog.viewOfRelation(id).map(view -> new CatalogChange.RequireNoSuccessor(id, Catalog.VIEW_SCHEMA, view.name()));
+            case CatalogChange.DropIndex(long id) ->
+                catalog.indexes().stream()
+                        .filter(index -> index.id() == id)
+                        .findFirst()
+                        .map(index -> new CatalogChange.RequireNoSuccessor(id, Catalog.VIEW_SCHEMA, index.name()));
+            default -> Optional.empty();
+        };
     }
 
     private static Optional<TableDef> tableOf(CatalogChange change, Catalog catalog) {
