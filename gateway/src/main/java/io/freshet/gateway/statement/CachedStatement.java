@@ -24,6 +24,8 @@ public final class CachedStatement {
      */
     private volatile SoftReference<@Nullable Planned> planned = new SoftReference<>(null);
 
+    private volatile boolean acts;
+
     CachedStatement(Parsed parsed, Statements.Key key, Statements owner, boolean alone) {
         this.alone = alone;
         this.parsed = parsed;
@@ -36,8 +38,13 @@ public final class CachedStatement {
         return planned.get();
     }
 
-    void setPlanned(@Nullable Planned latest) {
-        planned = new SoftReference<>(latest);
+    void setPlanned(Planned latest, boolean keeps) {
+        acts = latest.prepared().sessionCalls().stream().anyMatch(call -> ACTING.contains(call.name()));
+        planned = new SoftReference<>(keeps ? latest : null);
+    }
+
+    void forgetPlan() {
+        planned.clear();
     }
 
     /**
@@ -64,10 +71,7 @@ public final class CachedStatement {
 
     /** Whether it is a SELECT that, as last planned, calls no function that acts on the session or waits. */
     public boolean isPlainQuery() {
-        Planned latest = planned();
-        return syntax() instanceof Statement.Select
-                && (latest == null
-                        || latest.prepared().sessionCalls().stream().noneMatch(call -> ACTING.contains(call.name())));
+        return syntax() instanceof Statement.Select && !acts;
     }
 
     /** Whether it may run in a block that has failed. */

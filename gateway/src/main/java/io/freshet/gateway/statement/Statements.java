@@ -39,6 +39,7 @@ public final class Statements {
     private final Meters meters;
     private final RandomGenerator random;
     private final LinkedHashMap<Key, List<CachedStatement>> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final KeptPlans plans = new KeptPlans();
     private final long capacityBytes;
     private long weight;
 
@@ -165,6 +166,8 @@ public final class Statements {
         }
         if (statement.isDefinition()) {
             transaction.user().checkSuperuser(catalog, "change the catalog");
+        } else {
+            plans.add(statement, catalog);
         }
         meters.plans().increment();
         // A generator of its own, since a long statement is planned off the loop.
@@ -188,7 +191,7 @@ public final class Statements {
                     transaction::isStored);
             // A short text can hold big constants, which the cache doesn't weigh.
             job.memory().add(Allowance.spent());
-            statement.setPlanned(statement.isDefinition() || Allowance.spent() > 0 ? null : planned);
+            statement.setPlanned(planned, !statement.isDefinition() && Allowance.spent() == 0);
             return planned;
         };
         // What DDL takes grows with the catalog.
