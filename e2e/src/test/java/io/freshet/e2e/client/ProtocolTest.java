@@ -89,6 +89,8 @@ class ProtocolTest {
                                 "DISCARD ALL",
                                 "EXECUTE r"),
                         List.of("BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ABORT"),
+                        List.of("SELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 2"),
+                        List.of("SET my.y = 1; DISCARD ALL", "SET my.y = 2; DECLARE c CURSOR FOR SELECT 1", "SHOW my.y"),
                         List.of("SET my.x = 1", "SET my.x = 2; SELECT 1 / 0", "SHOW my.x", "SHOW nothing"),
                         List.of(
                                 "BEGIN; SET LOCAL statement_timeout = 60000; SHOW statement_timeout; END; SHOW statement_timeout"),
@@ -159,6 +161,16 @@ class ProtocolTest {
                                 .execute("", 0)
                                 .sync()
                                 .await("Z")),
+                script(
+                        "DISCARD ALL stands though a later message fails",
+                        w -> w.query("SET statement_timeout = 60000")
+                                .await("Z")
+                                .run("DISCARD ALL")
+                                .run("SELECT 1 / 0")
+                                .sync()
+                                .run("SELECT current_setting('statement_timeout') = '1min'")
+                                .sync()
+                                .await("ZZ")),
                 script("empty", w -> w.run("").sync().sync().await("ZZ")),
                 script(
                         "a batch",

@@ -71,7 +71,7 @@ final class Commands {
                     case Command.Reset reset -> tag(reset(reset.name()));
                     case Command.Close close -> tag(close(close.cursor()));
                     case Command.Deallocate deallocate -> tag(deallocate(deallocate.name()));
-                    case Command.Discard discard -> tag(discard(discard.what()));
+                    case Command.Discard discard -> discard(job, discard.what());
                 });
     }
 
@@ -88,7 +88,8 @@ final class Commands {
         if (transactions.inBlock()) {
             session.warn(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
-        transactions.begin().setModes(begin.modes());
+        transactions.current().setModes(begin.modes());
+        transactions.begin();
         return begin.tag();
     }
 
@@ -257,16 +258,18 @@ final class Commands {
         return "DEALLOCATE";
     }
 
-    private String discard(String what) {
-        if (what.equals("all")) {
-            if (transactions.inBlock()) {
-                throw new SqlException(
-                        SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-            }
-            session.portals.closeAll();
-            session.prepared.clear();
-            transactional().resetAll();
+    /** Part of what DISCARD ALL does can't be rolled back, so it is a transaction of its own. */
+    private CompletableFuture<Result> discard(Job job, String what) {
+        if (!what.equals("all")) {
+            return tag("DISCARD " + what.toUpperCase(Locale.ROOT));
         }
-        return "DISCARD " + what.toUpperCase(Locale.ROOT);
+        if (transactions.inBlock() || session.inScript || !transactions.current().isFresh()) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        session.portals.closeAll();
+        session.prepared.clear();
+        transactional().resetAll();
+        return transactions.commit(job).thenCompose(_ -> tag("DISCARD ALL"));
     }
 }

@@ -41,6 +41,9 @@ final class Session {
     /** When the client's current request was taken up. */
     long requestMicros;
 
+    /** Whether a query of several statements is running, which counts as a block for some of them. */
+    boolean inScript;
+
     private @Nullable Job running;
     private @Nullable SqlError ended;
 

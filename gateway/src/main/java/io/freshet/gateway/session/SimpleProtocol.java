@@ -43,6 +43,7 @@ final class SimpleProtocol {
                 .thenCompose(this::runAll);
         // Only this class can run the query's statements again.
         return Futures.andFinally(ran, () -> {
+                    session.inScript = false;
                     parsed.close();
                     session.rerun.forget();
                 })
@@ -107,6 +108,7 @@ final class SimpleProtocol {
         if (invocations.isEmpty()) {
             Backend.signal(session.output.buffer(), Backend.Signal.EMPTY_QUERY);
         }
+        session.inScript = invocations.size() > 1;
         int[] next = {0};
         int[] transactionStart = {0};
         return Futures.repeat(() -> {

@@ -126,7 +126,7 @@ public final class Transaction implements ReadScope {
     }
 
     /** Whether nothing has happened in it but for settings, so that another could take its place unnoticed. */
-    boolean isFresh() {
+    public boolean isFresh() {
         return statements == 0 && savepoints.isEmpty();
     }
 
