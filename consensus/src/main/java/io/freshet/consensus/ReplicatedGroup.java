@@ -34,12 +34,18 @@ public interface ReplicatedGroup<R> {
 
     /** How far a group can tell that it has forgotten nothing. */
     enum Memory {
-        /** Most members have run throughout. */
+        /** Every member has seen a command committed since it started. */
+        SETTLED,
+        /** Most members have run throughout. The others count as restarted until they see a command committed. */
         UNBROKEN,
         /** Most have restarted, so only an outsider's {@link Bookmark} can show that their folders are not old copies. */
         UNPROVEN,
         /** Most came with empty folders. */
-        LOST
+        LOST;
+
+        public boolean isSure() {
+            return this == SETTLED || this == UNBROKEN;
+        }
     }
 
     /**

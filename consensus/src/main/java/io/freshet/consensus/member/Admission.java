@@ -148,6 +148,9 @@ final class Admission {
             return ReplicatedGroup.Memory.LOST;
         }
         int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
+        if (unproven == 0) {
+ return ReplicatedGroup.Memory.SETTLED;
+ }
         return 2 * unproven > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import java.util.Comparator;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +81,21 @@ class ForgettingSimulationTest {
         return Long.parseLong(
                 Objects.requireNonNull(writer.run("SHOW freshet.last_commit").value())
                         .substring(2));
+    }
+
+    @Test
+    void anIdleSourceThatLosesItsDisksOneByOneSkipsNoPosition() {
+        long last = commitOne();
+        sim.runFor(ofSeconds(1));
+        // The primary goes last.
+        for (SimNode voter : source.stream().sorted(Comparator.comparing(node -> status(node).leader())).toList()) {
+            voter.kill();
+            voter.disk().wipe();
+            voter.restart();
+            sim.runUntil(scenario::areVotersReady);
+            sim.runFor(ofSeconds(2));
+        }
+        assertThat(commitOne()).isEqualTo(last + 1);
     }
 
     @Test

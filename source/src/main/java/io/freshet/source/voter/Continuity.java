@@ -30,10 +30,13 @@ final class Continuity {
     /** As long as a writer waits for a leader. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    private static final Duration SETTLING_PERIOD = Duration.ofMillis(500);
+
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;
     private final Proposer proposer;
     private final Timer patience;
+    private final Timer settling;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Doubt doubt;
     private @Nullable SqlError refusal;
@@ -51,10 +54,11 @@ final class Continuity {
             proposer.propose(new LogEntry.Doubting(own));
         }
         this.patience = env.schedule(PATIENCE, this::losePatience);
+        this.settling = env.every(SETTLING_PERIOD, this::settle);
     }
 
     private Doubt ownDoubt() {
-        if (group.memory() == ReplicatedGroup.Memory.UNBROKEN) {
+        if (group.memory().isSure()) {
             return Doubt.NONE;
         }
         boolean isNew = proposer.head() == LogPoint.origin(env.config()).head();
@@ -109,6 +113,7 @@ final class Continuity {
 
     void stop() {
         patience.cancel();
+        settling.cancel();
         waiting.clear();
     }
 
@@ -117,6 +122,13 @@ final class Continuity {
         long fresh = Math.max(proposer.head() + 1, env.wallMicros());
         LOG.warn("This source may have lost commits after position {}. It goes on from {}.", proposer.head(), fresh);
         proposer.skipTo(fresh);
+    }
+
+    /** On an idle source, voters that came back one after another would otherwise count as having come back together. */
+    private void settle() {
+        if (isSure() && group.memory() == ReplicatedGroup.Memory.UNBROKEN) {
+            proposer.proposeLast(new LogEntry.Doubting(Doubt.NONE), () -> {});
+        }
     }
 
     private void losePatience() {

@@ -60,7 +60,7 @@ public final class Leadership implements ShardListener {
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
-        if (group.memory() != ReplicatedGroup.Memory.UNBROKEN) {
+        if (!group.memory().isSure()) {
             // It is the term's first command, since any command makes the voters forget that they have restarted.
             proposedDoubt =
                     new Command.Doubt(group.bookmark(), shard.directory().catalogVersion());
