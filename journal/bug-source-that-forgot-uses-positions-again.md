@@ -9,7 +9,7 @@
 for a worker to read. When no view reads the source any more it goes on, but from a position that is the time in microseconds, as after a restore. It skips so too after most voters came with empty folders,
 even if the bookmark holds: commits that came after the last moment may be gone.
 
-A first version also skipped after two voters of an idle source had been replaced one after the other, since a voter counts as emptied until it has seen a command. The developer saw that by reading.
+A first version also skipped after two voters of an idle source had been replaced one after the other, since a voter counts as emptied until it has seen a command. The developer saw that by reading, and a tester who had not written the code with `disks-replaced-one-at-a-time-skip-positions`.
 The primary now commits an empty one while any voter counts as restarted.
 
 **Rejected.** Refusing only once the controller has spoken leaves the time before that, and all of it while the controller is away. Keeping the doubt in memory loses it at the next election, since any command clears the group's own.

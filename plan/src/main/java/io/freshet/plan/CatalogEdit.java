@@ -159,7 +159,9 @@ final class CatalogEdit {
     private void require(CatalogChange.RequireNoSuccessor dropped) {
         String name = dropped.name();
         Optional<Long> holder = dropped.schema().equals(Catalog.VIEW_SCHEMA)
-                ? next.view(name).map(ViewDef::relation).or(() -> next.index(name).map(IndexDef::id))
+                ? next.view(name)
+                        .map(ViewDef::relation)
+                        .or(() -> next.index(name).map(IndexDef::id))
                 : next.table(dropped.schema(), name).map(TableDef::id);
         if (holder.isPresent() && holder.get() != dropped.id()) {
             throw changedMeanwhile(dropped.schema() + "." + name);

@@ -149,8 +149,8 @@ final class Admission {
         }
         int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
         if (unproven == 0) {
- return ReplicatedGroup.Memory.SETTLED;
- }
+            return ReplicatedGroup.Memory.SETTLED;
+        }
         return 2 * unproven > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
     }
 

@@ -90,7 +90,10 @@ class ProtocolTest {
                                 "EXECUTE r"),
                         List.of("BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ABORT"),
                         List.of("SELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 2"),
-                        List.of("SET my.y = 1; DISCARD ALL", "SET my.y = 2; DECLARE c CURSOR FOR SELECT 1", "SHOW my.y"),
+                        List.of(
+                                "SET my.y = 1; DISCARD ALL",
+                                "SET my.y = 2; DECLARE c CURSOR FOR SELECT 1",
+                                "SHOW my.y"),
                         List.of("SET my.x = 1", "SET my.x = 2; SELECT 1 / 0", "SHOW my.x", "SHOW nothing"),
                         List.of(
                                 "BEGIN; SET LOCAL statement_timeout = 60000; SHOW statement_timeout; END; SHOW statement_timeout"),
@@ -166,7 +169,7 @@ class ProtocolTest {
                         w -> w.query("SET statement_timeout = 60000")
                                 .await("Z")
                                 .run("DISCARD ALL")
-                                .run("SELECT 1 / 0")
+                                .run("TABLE orders.none")
                                 .sync()
                                 .run("SELECT current_setting('statement_timeout') = '1min'")
                                 .sync()

@@ -118,6 +118,21 @@ class RerunsTest {
     }
 
     @Test
+    void aPipelineWhoseBeginHadAPortal() throws Exception {
+        try (Wire wire = WireScripts.toGateway();
+                Rivals _ = new Rivals(BUMP, Integer.MAX_VALUE)) {
+            for (int round = 0; round < ROUNDS; round++) {
+                wire.run("BEGIN").sync().await("Z");
+                wire.run(BUMP + " RETURNING n")
+                        .run("SELECT pg_sleep(0.02)")
+                        .run("COMMIT")
+                        .sync();
+                assertThat(wire.await("Z").transcript()).endsWith("C COMMIT ", "Z I");
+            }
+        }
+    }
+
+    @Test
     void aWriteIsPlannedAgainForATableThatWasMadeAgain() throws Exception {
         client.run("CREATE TABLE orders.remade (id int PRIMARY KEY)");
         try (Wire wire = WireScripts.toGateway()) {

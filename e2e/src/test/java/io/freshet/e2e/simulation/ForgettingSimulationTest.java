@@ -1,6 +1,5 @@
 package io.freshet.e2e.simulation;
 
-import java.util.Comparator;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.freshet.sim.Simulation;
 import io.freshet.store.RestoreMarks;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,16 +86,25 @@ class ForgettingSimulationTest {
     @Test
     void anIdleSourceThatLosesItsDisksOneByOneSkipsNoPosition() {
         long last = commitOne();
-        sim.runFor(ofSeconds(1));
-        // The primary goes last.
-        for (SimNode voter : source.stream().sorted(Comparator.comparing(node -> status(node).leader())).toList()) {
-            voter.kill();
-            voter.disk().wipe();
-            voter.restart();
-            sim.runUntil(scenario::areVotersReady);
-            sim.runFor(ofSeconds(2));
+        // In some round the voter that has kept its disk wins the last election.
+        for (int round = 0; round < 8; round++) {
+            restartVoter(false, SimDisk::wipe);
+            restartVoter(true, SimDisk::wipe);
+            restartVoter(true, _ -> {});
+            assertThat(commitOne()).isEqualTo(++last);
         }
-        assertThat(commitOne()).isEqualTo(last + 1);
+    }
+
+    private void restartVoter(boolean leader, Consumer<SimDisk> meanwhile) {
+        SimNode voter = source.stream()
+                .filter(node -> status(node).leader() == leader)
+                .findFirst()
+                .orElseThrow();
+        voter.kill();
+        meanwhile.accept(voter.disk());
+        voter.restart();
+        sim.runUntil(scenario::areVotersReady);
+        sim.runFor(ofSeconds(2));
     }
 
     @Test

@@ -263,7 +263,9 @@ final class Commands {
         if (!what.equals("all")) {
             return tag("DISCARD " + what.toUpperCase(Locale.ROOT));
         }
-        if (transactions.inBlock() || session.inScript || !transactions.current().isFresh()) {
+        if (transactions.inBlock()
+                || session.inScript
+                || !transactions.current().isFresh()) {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }

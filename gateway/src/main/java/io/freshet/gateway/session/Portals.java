@@ -56,9 +56,11 @@ final class Portals {
         return byName.isEmpty();
     }
 
-    /** Whether the end of a transaction would close none. */
-    boolean areAllHeld() {
-        return byName.values().stream().allMatch(portal -> portal.life == Portal.Life.SESSION);
+    /** Whether the end of a transaction would close none that is still of use. That of a command which has run is not. */
+    boolean areHeldOrSpent() {
+        return byName.values().stream()
+                .allMatch(portal -> portal.life == Portal.Life.SESSION
+                        || (portal.started && portal.rows == null && portal.failure == null));
     }
 
     @Nullable

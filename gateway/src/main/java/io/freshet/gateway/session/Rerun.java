@@ -45,7 +45,7 @@ final class Rerun {
      */
     boolean markIfIdle() {
         boolean idle = session.transactions.isIdle();
-        if (!idle && (isPossible() || !session.transactions.isInFreshBlock() || !session.portals.areAllHeld())) {
+        if (!idle && (isPossible() || !session.transactions.isInFreshBlock() || !session.portals.areHeldOrSpent())) {
             return false;
         }
         forget();

@@ -112,7 +112,8 @@ public final class Definitions {
             case CatalogChange.DropTable(long id) ->
                 catalog.table(id).map(table -> new CatalogChange.RequireNoSuccessor(id, table.source(), table.name()));
             case CatalogChange.DropView(long id) ->
-                catalog.viewOfRelation(id).map(view -> new CatalogChange.RequireNoSuccessor(id, Catalog.VIEW_SCHEMA, view.name()));
+                catalog.viewOfRelation(id)
+                        .map(view -> new CatalogChange.RequireNoSuccessor(id, Catalog.VIEW_SCHEMA, view.name()));
             case CatalogChange.DropIndex(long id) ->
                 catalog.indexes().stream()
                         .filter(index -> index.id() == id)
