@@ -14,7 +14,8 @@ and keeps a reference for each enum in a cast. Views at any depth are planned ag
 gone stands in as a value that is never NULL, and fails whatever takes it.
 
 **Failed attempts.** Types are equal whatever their labels' ids, so after a `RESYNC` of the same server the first version planned nothing again, and the next renaming
-changed what a literal meant. Another tester found that. The test had missed it, since it changed the table's copy along with the ids.
+changed what a literal meant. Another tester found that. The test had missed it, since it changed the table's copy along with the ids. The same tester then found that a renaming was
+forgotten while another table or source still had the old ids. A label is now carried to its column's own type, and a view that fails keeps the labels' last names.
 
 **Test.** `LabelIdsTest`, `FollowedMeaningsTest` and `RenewalTest.aDroppedColumnThatCouldNotBeNullIsStillNotNull`. All failed before.
 

@@ -64,6 +64,33 @@ class FollowedMeaningsTest {
     }
 
     @Test
+    void aRenamingIsRememberedWhileAnotherTableStillHasTheOldType() {
+        List<String> swapped = List.of("paid", "settled");
+        create("v", "SELECT k FROM shop.orders WHERE state = 'paid'");
+        follow(swapped, 1, null);
+
+        follow(List.of(table(10, "orders", swapped, 11, null), table(20, "refunds", swapped, 1, null)));
+
+        assertThat(planOf("v"))
+                .isEqualTo(bind("w", "SELECT k FROM shop.orders WHERE state = 'settled'")
+                        .plan());
+    }
+
+    @Test
+    void aRenamingIsRememberedWhileTheViewFails() {
+        List<String> swapped = List.of("paid", "settled");
+        create("v", "SELECT k FROM shop.orders WHERE state = 'paid'");
+        follow(swapped, 1, null);
+
+        follow(List.of());
+        follow(swapped, 11, null);
+
+        assertThat(planOf("v"))
+                .isEqualTo(bind("w", "SELECT k FROM shop.orders WHERE state = 'settled'")
+                        .plan());
+    }
+
+    @Test
     void aViewThatOnlyNamesAnEnumGetsItsNewLabel() {
         String query = "SELECT k, cardinality(enum_range(NULL::state)) FROM shop.orders";
         create("v", query);
@@ -91,8 +118,12 @@ class FollowedMeaningsTest {
         assertThat(planOf("v").types().getFirst().collation()).isEqualTo(english);
     }
 
-    /** Changes the source's one table, and switches the views that this plans again. */
     private void follow(List<String> labels, long firstId, @Nullable Collation collation) {
+        follow(List.of(table(10, "orders", labels, firstId, collation)));
+    }
+
+    private static TableDef table(
+            long id, String name, List<String> labels, long firstId, @Nullable Collation collation) {
         SqlType state = SqlType.of(TypeKind.ENUM)
                 .withDetail(new TypeDetail.Enumeration(
                         "public",
@@ -101,13 +132,17 @@ class FollowedMeaningsTest {
                         LongStream.range(firstId, firstId + labels.size())
                                 .boxed()
                                 .toList()));
-        List<TableDef> tables = List.of(new TableDef(
-                        10,
+        return new TableDef(
+                        id,
                         "shop",
-                        "orders",
+                        name,
                         List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("state", state)),
                         List.of(0))
-                .with(new Upstream(10, List.of(1L, 2L), 0, 0, false, Upstream.Heirs.NONE, collation, null)));
+                .with(new Upstream(id, List.of(1L, 2L), 0, 0, false, Upstream.Heirs.NONE, collation, null));
+    }
+
+    /** Gives the source these tables, and switches the views that this plans again. */
+    private void follow(List<TableDef> tables) {
         List<CatalogChange.Replanned> views =
                 Replanner.replan(catalog.withTables("shop", tables), "shop", ids::incrementAndGet);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, ids.incrementAndGet(), tables, views));

@@ -13,6 +13,8 @@ import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,40 +55,74 @@ final class KnownEnums {
     /** Whether an enum that the view names in a cast has changed since it was planned. */
     boolean hasChangedCast(ViewDef view) {
         return view.references() != null
-                && view.meanings().stream()
-                        .filter(KnownEnums::isOfCast)
-                        .map(cast -> in(List.of(cast)).getLast())
+                && lastOfCasts(view.meanings()).stream()
                         .anyMatch(last -> counterpart(last, near(view.sources()))
                                 .filter(now -> !now.isSameVersion(last))
                                 .isPresent());
     }
 
-    /** After a RESYNC, or once a type has been made again, labels have other ids. They are then found by their last known names. */
-    List<Reference> withPresentIds(List<Reference> references, ViewDef view) {
+    /**
+     * After a RESYNC, or once a type has been made again, labels have other ids. They are then found by their last known names.
+     *
+     * @param replanned gives the definition that a view is about to have
+     */
+    List<Reference> withPresentIds(List<Reference> references, ViewDef view, UnaryOperator<ViewDef> replanned) {
         return Lists.map(references, reference -> {
             if (in(List.of(reference)).isEmpty()) {
                 return reference;
             }
-            List<Enumeration> planned = isOfCast(reference)
-                    ? in(List.of(reference)).reversed()
-                    : scanned(view.plan(), reference.relation());
-            List<Enumeration> now =
-                    near(catalog.sources().contains(reference.schema()) ? List.of(reference.schema()) : view.sources());
+            List<Enumeration> planned = Lists.concat(
+                    scanned(view.plan(), relation -> relation == reference.relation()), lastOfCasts(references));
             return new Reference(
                     reference.schema(),
                     reference.name(),
                     reference.relation(),
-                    Lists.map(reference.columns(), column -> withPresentIds(column, planned, now)));
+                    Lists.map(reference.columns(), column -> {
+                        if (!(column.type().scalar().detail() instanceof Enumeration written)) {
+                            return column;
+                        }
+                        Enumeration last = counterpart(written, planned).orElse(written);
+                        Optional<Enumeration> now = isOfCast(reference)
+                                ? counterpart(last, near(view.sources()))
+                                : enums(presentType(reference, column, replanned).stream()).stream()
+                                        .findFirst();
+                        return carried(column, written, last, now.orElse(written));
+                    }));
         });
     }
 
-    private static Reference.Column withPresentIds(
-            Reference.Column column, List<Enumeration> planned, List<Enumeration> present) {
-        if (!(column.type().scalar().detail() instanceof Enumeration written)) {
-            return column;
+    /** For a view that is about to fail, whose plan will no longer show what its labels were last called. */
+    static List<Reference> withLastNames(ViewDef view) {
+        return withCasts(view.meanings(), Lists.concat(scanned(view.plan(), _ -> true), lastOfCasts(view.meanings())));
+    }
+
+    private static List<Enumeration> lastOfCasts(List<Reference> references) {
+        return references.stream()
+                .filter(KnownEnums::isOfCast)
+                .map(cast -> in(List.of(cast)).getLast())
+                .toList();
+    }
+
+    /** The column's own, since another table or source may still have the enum that it had. */
+    private Optional<SqlType> presentType(
+            Reference reference, Reference.Column column, UnaryOperator<ViewDef> replanned) {
+        if (reference.schema().equals(Catalog.VIEW_SCHEMA)) {
+            return References.viewOf(reference, catalog).map(replanned).stream()
+                    .flatMap(input -> input.columns().stream())
+                    .filter(own -> own.name().equals(column.name()))
+                    .map(ColumnDef::type)
+                    .findFirst();
         }
-        Enumeration last = counterpart(written, planned).orElse(written);
-        Enumeration now = counterpart(last, present).orElse(written);
+        return References.tableOf(reference, catalog).flatMap(table -> {
+            int field = References.fieldOf(reference, column, table);
+            return field < 0
+                    ? Optional.empty()
+                    : Optional.of(table.visibleColumns().get(field).type());
+        });
+    }
+
+    private static Reference.Column carried(
+            Reference.Column column, Enumeration written, Enumeration last, Enumeration now) {
         if (now.isVersionOf(written)) {
             return column;
         }
@@ -128,11 +164,11 @@ final class KnownEnums {
                 .map(ColumnDef::type));
     }
 
-    private static List<Enumeration> scanned(Plan plan, long relation) {
+    private static List<Enumeration> scanned(Plan plan, LongPredicate relations) {
         return enums(Stream.<Plan>concat(
                         plan.find(Plan.TableScan.class).stream()
-                                .filter(scan -> scan.table().relation() == relation),
-                        plan.find(Plan.ViewScan.class).stream().filter(scan -> scan.relation() == relation))
+                                .filter(scan -> relations.test(scan.table().relation())),
+                        plan.find(Plan.ViewScan.class).stream().filter(scan -> relations.test(scan.relation())))
                 .flatMap(scan -> scan.types().stream()));
     }
 

@@ -53,10 +53,30 @@ final class References {
                 .map(i -> schema.equals(Catalog.VIEW_SCHEMA) ? view(references.get(i)) : table(i, only));
     }
 
+    static Optional<ViewDef> viewOf(Reference written, Catalog catalog) {
+        return catalog.viewOfRelation(written.relation()).or(() -> catalog.view(written.name()));
+    }
+
+    static Optional<TableDef> tableOf(Reference written, Catalog catalog) {
+        return catalog.tableOfRelation(written.relation()).or(() -> catalog.table(written.schema(), written.name()));
+    }
+
+    /** Which of the table's visible columns one of the query's is, or -1. */
+    static int fieldOf(Reference written, Reference.Column column, TableDef table) {
+        boolean same = table.relation() == written.relation();
+        List<Long> ids = Lists.map(table.visiblePlaces(), table::columnId);
+        int field = same ? ids.indexOf(column.id()) : -1;
+        if (field >= 0) {
+            return field;
+        }
+        int namesake = ColumnDef.indexOf(table.visibleColumns(), column.name());
+        boolean taken =
+                same && namesake >= 0 && written.columns().stream().anyMatch(other -> other.id() == ids.get(namesake));
+        return taken ? -1 : namesake;
+    }
+
     private Input view(Reference written) {
-        Catalog catalog = context.catalog();
-        ViewDef view = replanned.apply(catalog.viewOfRelation(written.relation())
-                .or(() -> catalog.view(written.name()))
+        ViewDef view = replanned.apply(viewOf(written, context.catalog())
                 .orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "materialized view " + written.name())));
         Input now = new Relations(context).scan(view);
         return under(
@@ -65,22 +85,14 @@ final class References {
 
     private Input table(int index, boolean only) {
         Reference written = references.get(index);
-        Catalog catalog = context.catalog();
-        TableDef table = catalog.tableOfRelation(written.relation())
-                .or(() -> catalog.table(written.schema(), written.name()))
+        TableDef table = tableOf(written, context.catalog())
                 .orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "table " + written.schema() + "." + written.name()));
         List<Long> ids = Lists.map(table.visiblePlaces(), table::columnId);
-        List<Long> taken = Lists.map(written.columns(), Reference.Column::id);
+
         List<Integer> fields = new ArrayList<>();
         List<Reference.Column> found = new ArrayList<>();
         for (Reference.Column column : written.columns()) {
-            int field = table.relation() == written.relation() ? ids.indexOf(column.id()) : -1;
-            int namesake = ColumnDef.indexOf(table.visibleColumns(), column.name());
-            if (field < 0
-                    && namesake >= 0
-                    && (table.relation() != written.relation() || !taken.contains(ids.get(namesake)))) {
-                field = namesake;
-            }
+            int field = fieldOf(written, column, table);
             fields.add(field);
             found.add(
                     field < 0

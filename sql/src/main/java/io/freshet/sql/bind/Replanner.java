@@ -160,7 +160,7 @@ public final class Replanner {
                     + (e instanceof SqlException ? e.getMessage() : e);
             return reason.equals(view.failure()) && view.isOfThisDialect()
                     ? view
-                    : view.failed(newIds.getAsLong(), reason);
+                    : view.withMeanings(KnownEnums.withLastNames(view)).failed(newIds.getAsLong(), reason);
         }
     }
 
@@ -173,7 +173,7 @@ public final class Replanner {
         List<SqlException> refusals = new ArrayList<>();
         for (List<Reference> reading : LostMeanings.readings(view)) {
             try {
-                List<Reference> meanings = new KnownEnums(catalog).withPresentIds(reading, view);
+                List<Reference> meanings = new KnownEnums(catalog).withPresentIds(reading, view, this::nextOf);
                 Databases databases = new Databases(catalog, KnownEnums.in(meanings));
                 bound.add(Context.bind(environment, List.of(), 0, databases, context -> bind(view, meanings, context)));
             } catch (SqlException e) {
