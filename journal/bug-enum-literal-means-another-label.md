@@ -19,5 +19,6 @@ forgotten while another table or source still had the old ids. A label is now ca
 
 **Test.** `LabelIdsTest`, `FollowedMeaningsTest` and `RenewalTest.aDroppedColumnThatCouldNotBeNullIsStillNotNull`. All failed before.
 
-**Cost.** A label that is renamed while the source is not followed, before a `RESYNC`, is no longer found. A view that names an enum of a source that it doesn't
+**Cost.** A view with `count(t.*)`, `to_jsonb(t)` or a recursive `SELECT *` fails with `55000` when any column of its table is dropped, as it did in 0.2.0.
+A label that is renamed while the source is not followed, before a `RESYNC`, is no longer found. A view that names an enum of a source that it doesn't
 read is replaced by a gateway soon after the change, and not at a position.

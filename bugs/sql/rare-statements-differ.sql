@@ -5,3 +5,6 @@ INSERT INTO a.slots SELECT 2 UNION ALL SELECT 9 ON CONFLICT (id) DO UPDATE SET i
 
 -- PostgreSQL compares a date past the last timestamp with one. Freshet gives 22008.
 SELECT count(*) FROM a.slots WHERE day < timestamp '2021-01-01';
+
+-- PostgreSQL folds this key to a constant, which keeps its value in the subtotal within another expression. Freshet gives NULL.
+SELECT coalesce(2, id) + 1, count(*) FROM a.slots GROUP BY ROLLUP (coalesce(2, id));
