@@ -19,6 +19,8 @@ On file systems of 450 MB, a database of 480 MB stopped its source with 222 MB u
 **Fix.** A node doesn't open a source while it has less free than the reserve and than the source's files take. It says so in its status, and opens the source when there is room, or deletes its files when it is dropped.
 Deleting them at once would have lost the proof of the server's history, and could leave one voter of three with a log.
 
+In a later run one node had room to open the source, and then no quorum, so `up` waited for it. A node on a nearly full disk now counts as ready.
+
 **Test.** `CaptureSimulationTest.nodesThatStartOnFullDisksStayUpAndGoOnWhenThereIsRoom`.
 
 **Cost.** A node that starts on a nearly full disk doesn't vote for a big source until there is room.

@@ -13,3 +13,8 @@ erased before the log has come to it now costs a new snapshot.
 **Test.** `PostgresEvidenceTest.aFailoverThatErasesOnlyDdlStopsTheSource`, `aRestoreThatErasesOnlyDdlStopsTheSource` and `ddlThatIsErasedBeforeTheStreamHasComeToItLeavesNothing`. Without the fix, the rows were wrong.
 
 **Cost.** One short connection at each change of the tables, and one more stored field. A failover that forks between the DDL's commit and the check that found it stops the source, though it has the DDL.
+
+## A standby that hid it
+
+A tester who had not written the fix got past it (`restore-that-erases-ddl-is-hidden-by-a-running-standby`). I had skipped the check for a run that had been seen, but a standby can be seen, lose its link, and then follow
+a restored primary with no restart. Every new stream now checks the digest, for one more short connection, and a standby's log files are searched before its run counts. The test is `aStandbyThatFollowsARestoredPrimaryHidesNoErasedDdl`.

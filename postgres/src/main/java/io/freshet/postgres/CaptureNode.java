@@ -85,8 +85,9 @@ public final class CaptureNode implements Node {
                         : each.source().name() + ": " + each.status().detail());
         String detail = Stream.concat(ofHosted, unopened.values().stream().map(name -> name + ": " + NO_ROOM))
                 .collect(Collectors.joining(", "));
-        return new NodeStatus(
-                all.stream().allMatch(NodeStatus::ready), all.stream().anyMatch(NodeStatus::leader), 0, detail);
+        // The others' disks are likely to be as full, and a source that they have not opened has no quorum to wait for.
+        boolean ready = all.stream().allMatch(NodeStatus::ready) || isNearlyFull();
+        return new NodeStatus(ready, all.stream().anyMatch(NodeStatus::leader), 0, detail);
     }
 
     @Override
@@ -129,9 +130,7 @@ public final class CaptureNode implements Node {
 
     /** To replay a log takes disk. A node that died of that at every start would host no other source, nor hear of a drop. */
     private boolean hasRoomToOpen(SourceDef source) {
-        long free = env.disk().freeBytes();
-        if (free >= env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES)
-                || free >= Guest.bytesOf(env.disk(), source)) {
+        if (!isNearlyFull() || env.disk().freeBytes() >= Guest.bytesOf(env.disk(), source)) {
             unopened.remove(source.id());
             return true;
         }
@@ -139,6 +138,10 @@ public final class CaptureNode implements Node {
             LOG.warn("Source {} is {}. Free some space, or drop the source", source.name(), NO_ROOM);
         }
         return false;
+    }
+
+    private boolean isNearlyFull() {
+        return env.disk().freeBytes() < env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES);
     }
 
     /** The gateway has done this, unless it failed, or a slot was being made just then. */

@@ -76,13 +76,15 @@ class CaptureSimulationTest {
                 run.sim.config().names(Role.CAPTURE).stream().map(run.sim::node).toList();
         for (SimNode node : nodes) {
             node.kill();
-            node.disk().setCapacity(node.disk().usedBytes() + 2000);
+            // One has room to open its sources, and then no quorum.
+            node.disk().setCapacity(node.disk().usedBytes() + (node.equals(nodes.getFirst()) ? 10 << 20 : 2000));
             node.restart();
         }
         run.sim.runFor(Duration.ofSeconds(5));
+        assertThat(nodes.getLast().instance(Node.class).status().detail()).contains("disk is nearly full");
         for (SimNode node : nodes) {
             assertThat(node.isRunning()).isTrue();
-            assertThat(node.instance(Node.class).status().detail()).contains("disk is nearly full");
+            assertThat(node.instance(Node.class).status().ready()).isTrue();
             node.disk().setCapacity(Long.MAX_VALUE);
         }
         run.awaitCopies();

@@ -154,6 +154,47 @@ class PostgresEvidenceTest {
         }
     }
 
+    /** It was seen with the log's history, but before the DDL, and it has not been restarted since. */
+    @Test
+    void aStandbyThatFollowsARestoredPrimaryHidesNoErasedDdl() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("relinked", servers, TABLE)) {
+            PostgresServer primary = servers.primary();
+            PostgresServer late = servers.addStandby("late");
+            run("CREATE SOURCE relinked FROM POSTGRES (primary '%s', standby '%s', standby '%s', publication 'freshet')"
+                    .formatted(
+                            servers.url(primary, source.name),
+                            servers.url(servers.standby(), source.name),
+                            servers.url(late, source.name)));
+            List.of(servers.standby(), late)
+                    .forEach(standby -> standby.await(
+                            "EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL)"));
+            showACommit(source);
+            String link = source.query(late, "SHOW primary_conninfo").getFirst();
+            late.set("primary_conninfo", "");
+            primary.stop("fast");
+            primary.saveFiles();
+            primary.startAgain();
+            showARewrite(source);
+
+            servers.cut();
+            servers.standby().stop("immediate");
+            primary.stop("immediate");
+            primary.restoreFiles();
+            primary.startAgain();
+            passTheOldHead(source, primary);
+            late.set("primary_conninfo", link.replace("'", "''"));
+            // The primary's own log would give it away.
+            servers.relay(late).heal();
+            TestCluster.await(
+                    "the source stops, or copies the table again",
+                    () -> source.status("state").equals("stopped")
+                            || source.copies().size() > 1);
+            assertThat(source.status("waiting_for")).contains("erased commits");
+            servers.heal();
+        }
+    }
+
     /** The catalog is read ahead of the stream, so no view has shown this. But its column has been taken. */
     @Test
     void ddlThatIsErasedBeforeTheStreamHasComeToItLeavesNothing() {

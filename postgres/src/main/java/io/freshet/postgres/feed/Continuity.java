@@ -1,6 +1,5 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.Mark;
@@ -84,10 +83,7 @@ final class Continuity {
     /** A stream proves that its server has the last commit, but says nothing of DDL since. Throws if views have shown that. */
     boolean hasLastAlteration(Session control) throws SQLException, Stall {
         Standing log = bench.log().standing();
-        boolean isKnown = Ledger.shownIn(log).isPresent()
-                && Check.notNull(log.origin(), "the origin").hasSeen(control.startedAt());
-        return isKnown
-                || Ledger.of(log).map(Ledger::altered).isEmpty()
+        return Ledger.of(log).map(Ledger::altered).isEmpty()
                 || hasLastAlteration(own(bench.servers().within(PATIENCE), control), log);
     }
 
@@ -159,8 +155,10 @@ final class Continuity {
         return false;
     }
 
+    /** A standby that was seen while it lagged may have followed a restored primary since, so its log files come first. */
     private boolean proves(Sighting seen, Origin origin, Standing log) throws SQLException, Stall {
-        return origin.hasSeen(seen.startedAt()) || hasLastCommit(seen, log) || hasLaterSlot(seen, log);
+        boolean wasSeen = origin.hasSeen(seen.startedAt());
+        return (wasSeen && !seen.standby()) || hasLastCommit(seen, log) || wasSeen || hasLaterSlot(seen, log);
     }
 
     private void stopIfErased(Sighting primary) throws Stall {
