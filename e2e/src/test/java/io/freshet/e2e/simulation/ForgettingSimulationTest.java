@@ -101,6 +101,7 @@ class ForgettingSimulationTest {
                 .findFirst()
                 .orElseThrow();
         voter.kill();
+        sim.runFor(ofSeconds(1));
         meanwhile.accept(voter.disk());
         voter.restart();
         sim.runUntil(scenario::areVotersReady);

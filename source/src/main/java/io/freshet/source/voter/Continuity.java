@@ -91,7 +91,7 @@ final class Continuity {
             proposer.proposeLast(new LogEntry.Doubting(Doubt.LOST), () -> {
                 refuse(
                         "has lost commits that views have read",
-                        "Put back its voters' folders, restore a backup, or drop every view that reads it.");
+                        "Put back its voters' folders, restore a backup, or DROP MATERIALIZED VIEW each view that reads it. Its tables can't be dropped before that.");
                 continues.accept(false);
             });
         } else if (isSure()) {
