@@ -11,3 +11,5 @@ Also `small-delete-refused-on-a-full-disk`, which was the same check.
 **Test.** `BigStatementsTest.aTransactionThatOutgrowsTheDisksIsRefused` and `aFewRowsCanBeDeletedFromNearlyFullDisksHoweverLongTheyAre`.
 
 **Cost.** A transaction of over 16 MB is refused while the primary alone is short of disk.
+
+**Upgrading.** A cluster that the script had broken on 0.2.0, with all three voters stopped, started with the fix, kept its rows, and took a write and a new view. That was tried once.

@@ -6,4 +6,6 @@
 
 **Fix.** Each drop comes with a guard, which gives `40001` if its name has come to stand for something else. Two drops with nothing made in between still both succeed, as `IF EXISTS` needs.
 
+At first the guard kept drops from counting as upkeep in a full catalog. A tester saw that by reading, and it has no test.
+
 **Test.** `DdlAndWritesSimulationTest.aDropDoesNotCommitAndLeaveWhatWasMadeAgainMeanwhile`. **Cost.** A new kind of catalog change.

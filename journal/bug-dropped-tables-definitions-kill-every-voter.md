@@ -11,3 +11,5 @@
 **Test.** `DroppedTablesTest`.
 
 **Cost.** A new log entry, and a map in checkpoints. Each dropped table's definition stays on disk.
+
+**Upgrading.** A cluster that the script had broken on 0.2.0, with all three voters out of memory, started with the fix, kept its rows, and took a write and a new view. That was tried once.

@@ -12,4 +12,5 @@
 
 **Cost.** The primary's disk, while all replicas are away. Nothing otherwise.
 
-**Left.** Only the primary has those entries. If it changes while all replicas are away, they are lost as before.
+**Open.** Only the primary has those entries. If it changes while all replicas are away, they are lost as before: `kept-log-is-lost-if-the-primary-changes-meanwhile`. Having every voter keep them, on a word in the log, has not been tried.
+By a tester's reading, what lies in the socket of a paused replica also counts as delivered until its link is full.

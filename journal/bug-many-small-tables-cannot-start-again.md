@@ -11,3 +11,5 @@ Also `many-small-views-kill-the-stores` and `small-tables-block-every-load`.
 **Test.** `PacksTest`. `StatementsTest` expected that refusal, and now expects the transactions to spill.
 
 **Cost.** A packed map is written whole each time that it spills. Checkpoints name a slot for it.
+
+**Upgrading.** A cluster that the script had broken on 0.2.0, at 4,329 tables, started with the fix, kept its rows, and took a write and a new view. That was tried once.

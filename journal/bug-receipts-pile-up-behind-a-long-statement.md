@@ -9,3 +9,5 @@
 **Test.** `BigStatementsTest.receiptsGoThoughAnOlderRequestIsOpen`. `ReceiptsTest` loads such a pile.
 
 **Cost.** A new kind of log entry, a few times a second under full load.
+
+**Upgrading.** A cluster that the script had broken on 0.2.0, with two voters out of memory, started with the fix, kept its rows, and took a write and a new view. That was tried once.
