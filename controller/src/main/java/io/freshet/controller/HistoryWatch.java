@@ -2,6 +2,7 @@ package io.freshet.controller;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.placement.Group;
 import io.freshet.core.Frontier;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -23,6 +24,7 @@ final class HistoryWatch {
 
     private final ControllerState state;
     private final BiConsumer<Command, Runnable> proposer;
+    private final StoreAdmin stores;
     private final List<Timer> timers;
     private boolean proposing;
 
@@ -34,6 +36,7 @@ final class HistoryWatch {
             BiConsumer<Command, Runnable> proposer) {
         this.state = state;
         this.proposer = proposer;
+        this.stores = stores;
         probes.forEach((name, probe) -> probe.insistOn(state.witness().sources().get(name)));
         this.timers = List.of(
                 env.every(PERIOD, () -> probes.forEach(this::examine)),
@@ -52,13 +55,22 @@ final class HistoryWatch {
         return bookmarks;
     }
 
+    /** A stopped view can't catch up to show that its shard has forgotten nothing of it. */
+    void observe(List<Group> groups) {
+        stores.stopped(groups.stream()
+                .filter(group ->
+                        !group.superseded() && group.isBroken() && group.views().size() == 1)
+                .map(group -> group.views().getFirst())
+                .toList());
+    }
+
     void close() {
         timers.forEach(Timer::cancel);
     }
 
     private void witness(Map<Integer, Bookmark> shards) {
         if (!shards.equals(state.witness().shards())) {
-            proposer.accept(new Command.WitnessShards(shards), () -> {});
+            proposer.accept(new Command.WitnessShards(shards), stores::witnessed);
         }
     }
 

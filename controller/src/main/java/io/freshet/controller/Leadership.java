@@ -306,6 +306,7 @@ final class Leadership {
         succession.tick(groups, elapsed);
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
+        histories.observe(groups);
         switchovers.advance(groups);
         admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
         finder.observeLoad(groups.stream()

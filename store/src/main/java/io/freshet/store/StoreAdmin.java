@@ -39,6 +39,7 @@ public final class StoreAdmin {
     private long catalogVersion = -1;
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
+    private List<Long> stoppedViews = List.of();
     private boolean sendScheduled;
 
     /** The log of moments, as a shard that is new or was restored from a backup needs it. */
@@ -101,6 +102,19 @@ public final class StoreAdmin {
     /** How far each shard's log is known to have gone. */
     public Map<Integer, Bookmark> bookmarks() {
         return new TreeMap<>(bookmarks);
+    }
+
+    /** These views are stopped at a limit. Their shards see to it that they can still be read after a restart. */
+    public void stopped(List<Long> ids) {
+        if (!ids.equals(stoppedViews)) {
+            stoppedViews = ids;
+            shards.values().forEach(shard -> shard.link.send(new Administration.Stopped(ids)));
+        }
+    }
+
+    /** The {@link Past} has later bookmarks. */
+    public void witnessed() {
+        shards.values().forEach(ShardClient::sendWitnessed);
     }
 
     /** Whether these shards are all open, and have leaders that answer. */
@@ -197,6 +211,15 @@ public final class StoreAdmin {
             sessions++;
             link.send(new Administration.Recall(bookmarks.get(shard)));
             sendCatalog();
+            sendWitnessed();
+            link.send(new Administration.Stopped(stoppedViews));
+        }
+
+        void sendWitnessed() {
+            Bookmark logged = past.bookmarks().get(shard);
+            if (logged != null) {
+                link.send(new Administration.Witnessed(logged));
+            }
         }
 
         @Override

@@ -26,6 +26,14 @@ public final class Administration {
     @Tag(2)
     public record Propose(Command command) implements Order {}
 
+    /** These views, of any shard, are stopped at a limit. */
+    @Tag(3)
+    public record Stopped(List<Long> views) implements Order {}
+
+    /** The controller has logged this place, so it will notice if the shard forgets anything up to it. */
+    @Tag(4)
+    public record Witnessed(Bookmark bookmark) implements Order {}
+
     public sealed interface Notice {}
 
     /** The shard is new, was restored or has forgotten steps, and serves nothing until it is reopened with these marks. */

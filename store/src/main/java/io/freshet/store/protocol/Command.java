@@ -6,6 +6,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
 import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,13 @@ public sealed interface Command {
 
     /** Puts the claimed views under one new lease, if every claim still holds. */
     @Tag(3)
-    record Acquire(long run, long rank, List<Claim> claims) implements Command {}
+    record Acquire(long run, long rank, List<Claim> claims) implements Command {
+        public boolean isFor(long view) {
+            return claims.stream()
+                    .flatMapToLong(claim -> Arrays.stream(claim.views()))
+                    .anyMatch(id -> id == view);
+        }
+    }
 
     /**
      * Views, and what the claimant saw of their lease.
@@ -148,4 +155,11 @@ public sealed interface Command {
     @Tag(11)
     record Vouch(Bookmark doubt, long lastSeq, List<Frontier> latest, SortedMap<String, Tombstones> tombstones)
             implements Command {}
+
+    /** Keeps those of these stopped views that are free and shown from being leased, until they are woken. */
+    @Tag(12)
+    record Park(List<Long> views) implements Command {}
+
+    @Tag(13)
+    record Wake(List<Long> views) implements Command {}
 }

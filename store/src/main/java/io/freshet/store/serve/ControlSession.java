@@ -15,6 +15,7 @@ final class ControlSession implements Link.Listener<Administration.Order> {
     private long toldOfMap = -1;
     private boolean recalled;
     private @Nullable Bookmark told;
+    private Command.@Nullable Doubt toldOfDoubt;
 
     ControlSession(Leadership leadership, Link<Administration.Notice> link) {
         this.leadership = leadership;
@@ -27,8 +28,12 @@ final class ControlSession implements Link.Listener<Administration.Order> {
             case Administration.Recall recall -> {
                 recalled = true;
                 leadership.recall(recall.bookmark(), link);
+                tellOfDoubt();
             }
             case Administration.Propose(Command command) -> propose(command);
+            case Administration.Stopped stopped -> leadership.stoppedViews().stopped(stopped.views());
+            case Administration.Witnessed(Bookmark logged) ->
+                leadership.stoppedViews().witnessed(logged);
         }
     }
 
@@ -43,8 +48,13 @@ final class ControlSession implements Link.Listener<Administration.Order> {
         }
     }
 
-    void tellOf(Command.Doubt doubt) {
-        link.send(new Administration.InDoubt(doubt));
+    /** The answer counts on the check of the bookmark, so it is asked for only after that, and after any reopening. */
+    void tellOfDoubt() {
+        Command.Doubt doubt = leadership.doubtToAnswer();
+        if (recalled && doubt != null && !doubt.equals(toldOfDoubt)) {
+            toldOfDoubt = doubt;
+            link.send(new Administration.InDoubt(doubt));
+        }
     }
 
     private void propose(Command command) {
@@ -52,6 +62,7 @@ final class ControlSession implements Link.Listener<Administration.Order> {
             if (command instanceof Command.Inherit inherit && result instanceof Result.Applied) {
                 link.send(new Administration.Inherited(inherit.mapVersion()));
             }
+            tellOfDoubt();
             if (!leadership.isSealed()) {
                 leadership.releaseThoseAwaitingReopen();
                 tellOfMap();

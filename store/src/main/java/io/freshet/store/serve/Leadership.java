@@ -38,6 +38,7 @@ public final class Leadership implements ShardListener {
     private final Audit audit;
     private final Room room;
     private final LeaseExpiry expiry;
+    private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
     private final Set<ControlSession> controllers = new LinkedHashSet<>();
@@ -59,6 +60,7 @@ public final class Leadership implements ShardListener {
         this.audit = new Audit(env.metrics());
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
+        this.stoppedViews = new StoppedViews(group, shard, this::propose);
         this.ticker = env.every(TICK, this::tick);
         if (!group.memory().isSure()) {
             // It is the term's first command, since any command makes the voters forget that they have restarted.
@@ -66,7 +68,7 @@ public final class Leadership implements ShardListener {
                     new Command.Doubt(group.bookmark(), shard.directory().catalogVersion());
             propose(proposedDoubt, _ -> {
                 proposedDoubt = null;
-                controllers.forEach(this::tellOfDoubt);
+                controllers.forEach(ControlSession::tellOfDoubt);
             });
         }
         if (group.memory() == ReplicatedGroup.Memory.LOST) {
@@ -103,7 +105,6 @@ public final class Leadership implements ShardListener {
     public Link.Listener<Administration.Order> acceptController(Link<Administration.Notice> link) {
         ControlSession session = new ControlSession(this, link);
         controllers.add(session);
-        tellOfDoubt(session);
         return session;
     }
 
@@ -180,11 +181,12 @@ public final class Leadership implements ShardListener {
         return proposedDoubt != null || shard.doubt() != null || !shard.isOpenAfter(restoreMarks);
     }
 
-    private void tellOfDoubt(ControlSession session) {
-        Command.Doubt doubt = shard.doubt();
-        if (doubt != null && proposedDoubt == null) {
-            session.tellOf(doubt);
-        }
+    Command.@Nullable Doubt doubtToAnswer() {
+        return proposedDoubt == null && shard.isOpenAfter(restoreMarks) ? shard.doubt() : null;
+    }
+
+    StoppedViews stoppedViews() {
+        return stoppedViews;
     }
 
     /** Ignores the peer, whose session is closed when the shard opens, so that it starts afresh. */
@@ -202,6 +204,7 @@ public final class Leadership implements ShardListener {
         controllers.removeIf(session -> !session.isOpen());
         if (!isSealed()) {
             expiry.check();
+            stoppedViews.park();
             controllers.forEach(session -> session.tellOf(group.bookmark()));
         }
     }

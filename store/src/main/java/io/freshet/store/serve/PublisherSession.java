@@ -70,6 +70,11 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                 Result refusal = command instanceof Command.Apply piece ? room.refusal(piece, watched) : null;
                 if (refusal != null) {
                     link.send(new Publishing.Answer(id, refusal));
+                } else if (command instanceof Command.Acquire acquire
+                        && !leadership.stoppedViews().admit(acquire)) {
+                    // The publisher asks again after the next report.
+                    link.send(new Publishing.Answer(id, new Result.Contested()));
+                    regrouped = true;
                 } else {
                     leadership.propose(command, result -> answer(id, command, result));
                 }

@@ -31,13 +31,17 @@ public final class Shard implements MapOwner {
      *
      * @param marks every restore that has been accounted for
      * @param floor the oldest version that may be shown
-     * @param restart null before format 4
+     * @param restart null before format 4, and so is {@code parking}
      */
-    record Opening(List<String> marks, long floor, @Nullable Restart restart) {}
+    record Opening(
+            List<String> marks,
+            long floor,
+            @Nullable Restart restart,
+            @Nullable Parking parking) {}
 
     /** An empty shard. */
     public Shard(History.Limits limits, ShardListener listener) {
-        this(limits, listener, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0, null));
+        this(limits, listener, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0, null, null));
     }
 
     Shard(History.Limits limits, ShardListener listener, ViewDirectory.Saved saved, long lastToken, Opening opening) {
@@ -80,9 +84,26 @@ public final class Shard implements MapOwner {
     /** The view's moment, or null if it has none that is sure to be as new as any that readers were shown. */
     public @Nullable Moment published(StoredView view) {
         Moment moment = view.moment();
-        return moment != null && moment.seq() >= opening.floor && restart().mayShow(moment) && directory.mayShow(view)
+        return moment != null
+                        && moment.seq() >= opening.floor
+                        && (restart().mayShow(moment) || parking().vouched().contains(view.id()))
+                        && directory.mayShow(view)
                 ? moment
                 : null;
+    }
+
+    public Parking parking() {
+        return Objects.requireNonNullElse(opening.parking, Parking.NONE);
+    }
+
+    /** Whether the view is here, free, as new as anything that was shown of it, and not parked yet. */
+    public boolean mayPark(long id) {
+        StoredView view = directory.find(id);
+        return view != null
+                && view.lease() == null
+                && doubt() == null
+                && published(view) != null
+                && !parking().parked().contains(id);
     }
 
     /** The doubt that the controller has yet to answer, if there is one. */
@@ -109,7 +130,10 @@ public final class Shard implements MapOwner {
                 directory.inherit(inherit.legacy());
                 yield new Result.Applied();
             }
-            case Command.Acquire acquire -> leases.acquire(acquire);
+            case Command.Acquire acquire -> acquire(acquire);
+            case Command.Park(List<Long> views) ->
+                set(parking().park(views.stream().filter(this::mayPark).toList()));
+            case Command.Wake(List<Long> views) -> set(parking().wake(views));
             case Command.Leased leased -> {
                 Lease lease = leases.find(leased.token());
                 yield lease == null ? new Result.Fenced() : applyUnder(lease, leased);
@@ -117,11 +141,28 @@ public final class Shard implements MapOwner {
             case Command.Expire expire -> expire(expire);
             case Command.Reopen reopen -> reopen(reopen);
             case Command.Doubt doubt -> {
-                opening = new Opening(opening.marks, opening.floor, restart().doubted(doubt));
+                opening = new Opening(opening.marks, opening.floor, restart().doubted(doubt), opening.parking);
                 yield new Result.Applied();
             }
             case Command.Vouch vouch -> vouch(vouch);
         };
+    }
+
+    private Result acquire(Command.Acquire request) {
+        if (parking().parked().stream().anyMatch(request::isFor)) {
+            return new Result.Contested();
+        }
+        Result result = leases.acquire(request);
+        if (result instanceof Result.Granted) {
+            set(parking()
+                    .leave(parking().waking().stream().filter(request::isFor).toList()));
+        }
+        return result;
+    }
+
+    private Result set(Parking next) {
+        opening = new Opening(opening.marks, opening.floor, opening.restart, next);
+        return new Result.Applied();
     }
 
     private Result applyUnder(Lease lease, Command.Leased command) {
@@ -158,6 +199,7 @@ public final class Shard implements MapOwner {
                 .toList();
         List<StoredView> gone = directory.declare(declare);
         gone.forEach(leases::free);
+        set(parking().leave(gone.stream().map(StoredView::id).toList()));
         listener.onRegrouped(
                 Stream.of(gone, arriving, closing).flatMap(List::stream).toList());
         return new Result.Applied();
@@ -179,7 +221,7 @@ public final class Shard implements MapOwner {
         List<String> marks = Stream.concat(opening.marks.stream(), reopen.marks().stream())
                 .distinct()
                 .toList();
-        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart);
+        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart, opening.parking);
         return makeUpForLoss(Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), opening.floor);
     }
 
@@ -187,7 +229,11 @@ public final class Shard implements MapOwner {
         if (!restart().isDoubtedAt(vouch.doubt())) {
             return new Result.AlreadyApplied();
         }
-        opening = new Opening(opening.marks, opening.floor, new Restart(null, vouch.lastSeq() + 1, vouch.latest()));
+        opening = new Opening(
+                opening.marks,
+                opening.floor,
+                new Restart(null, vouch.lastSeq() + 1, vouch.latest()),
+                parking().vouch());
         return makeUpForLoss(vouch.tombstones(), floor());
     }
 

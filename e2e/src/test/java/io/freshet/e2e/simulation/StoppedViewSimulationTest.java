@@ -1,0 +1,70 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimDisk;
+import io.freshet.sim.SimNode;
+import io.freshet.sim.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A view that is stopped at a limit, through restarts of all its shard's voters. */
+class StoppedViewSimulationTest {
+    private static final String COUNT = "SELECT count(*) FROM crossed";
+
+    private final Scenario scenario = new Scenario(3, 1);
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways sql = new SqlGateways(scenario);
+    private final List<SimNode> stores = nodes(Role.STORE);
+
+    @BeforeEach
+    void stopAView() {
+        scenario.loaded = false;
+        sql.run("CREATE TABLE a.ids (id int PRIMARY KEY)");
+        sql.run("INSERT INTO a.ids VALUES (1)");
+        sql.run("CREATE MATERIALIZED VIEW crossed AS SELECT 1 AS one"
+                + " FROM a.ids t1, a.ids t2, a.ids t3, a.ids t4, a.ids t5, a.ids t6");
+        assertThat(sql.run(COUNT)).isEqualTo("1");
+        sql.run("INSERT INTO a.ids SELECT generate_series(2, 1500)");
+        sim.runFor(ofSeconds(10));
+        assertThat(sql.run(COUNT)).isEqualTo("1");
+    }
+
+    @Test
+    void itIsReadAtItsLastFrontierAndGoesOnOnceItCan() {
+        sim.config().nodes().forEach(node -> sim.node(node.name()).restart());
+        assertThat(sql.run(COUNT)).isEqualTo("1");
+
+        sql.run("DELETE FROM a.ids WHERE id > 2");
+        sim.runFor(ofSeconds(35));
+        assertThat(sql.run(COUNT)).isEqualTo("64");
+    }
+
+    @Test
+    void itDoesNotGoOnUnknownToTheControllerAndThenBack() {
+        List<SimDisk.Copy> stopped =
+                stores.stream().map(store -> store.disk().copy()).toList();
+        sim.network().cut((from, to) -> from.startsWith("store") && to.startsWith("controller"));
+        sql.run("DELETE FROM a.ids WHERE id > 2");
+        sim.runFor(ofSeconds(35));
+        String shown = sql.run(COUNT);
+
+        nodes(Role.WORKER).forEach(SimNode::pause);
+        stores.forEach(SimNode::kill);
+        IntStream.range(0, stores.size()).forEach(i -> stores.get(i).disk().restore(stopped.get(i)));
+        nodes(Role.CONTROLLER).forEach(SimNode::restart);
+        sim.network().heal();
+        stores.forEach(SimNode::restart);
+        nodes(Role.GATEWAY).forEach(SimNode::restart);
+
+        assertThat(sql.run(COUNT)).isEqualTo(shown);
+    }
+
+    private List<SimNode> nodes(Role role) {
+        return sim.config().names(role).stream().map(sim::node).toList();
+    }
+}

@@ -1,0 +1,45 @@
+package io.freshet.store.shard;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The views that are stopped, and so may never reach the moment that a {@link Restart} asks for. A parked view can't be leased. It
+ * is woken first, and leased only once the controller has logged a bookmark past that. So a log that has it parked, and passes the
+ * controller's check, has all that it ever showed.
+ *
+ * @param waking those that have not been leased since they were woken
+ * @param vouched those that were parked when the last doubt was answered
+ */
+public record Parking(List<Long> parked, List<Long> waking, List<Long> vouched) {
+    static final Parking NONE = new Parking(List.of(), List.of(), List.of());
+
+    Parking park(List<Long> views) {
+        return new Parking(with(parked, views), without(waking, views), vouched);
+    }
+
+    Parking wake(List<Long> views) {
+        return new Parking(
+                without(parked, views),
+                with(waking, parked.stream().filter(views::contains).toList()),
+                vouched);
+    }
+
+    /** These have been leased, or are gone. */
+    Parking leave(Collection<Long> views) {
+        return new Parking(without(parked, views), without(waking, views), vouched);
+    }
+
+    Parking vouch() {
+        return new Parking(parked, waking, parked);
+    }
+
+    private static List<Long> with(List<Long> some, List<Long> more) {
+        return Stream.concat(some.stream(), more.stream()).distinct().toList();
+    }
+
+    private static List<Long> without(List<Long> some, Collection<Long> others) {
+        return some.stream().filter(view -> !others.contains(view)).toList();
+    }
+}
