@@ -215,9 +215,13 @@ final class ControllerState {
         };
     }
 
-    /** Whether any view uses {@code now()}. */
+    /** Whether any view uses {@code now()}, or has under an earlier definition, and so may again. */
     boolean isTimeRead() {
-        return catalog.runningViews().stream().anyMatch(view -> view.sources().contains(Frontier.TIME));
+        return catalog.runningViews().stream()
+                .anyMatch(view -> view.sources().contains(Frontier.TIME)
+                        || (view.since() != null
+                                && view.since().tombstones().frontiers().stream()
+                                        .anyMatch(last -> last.has(Frontier.TIME))));
     }
 
     private Moment addMoment(Command.AddMoment add) {

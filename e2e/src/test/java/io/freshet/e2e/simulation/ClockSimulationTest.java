@@ -98,6 +98,19 @@ class ClockSimulationTest {
         assertTimeIsRight();
     }
 
+    @Test
+    void aViewThatStopsUsingTimeAndStartsAgainDoesNotGoBack() {
+        startLater(ofDays(1));
+        leap(ofDays(-1), ofSeconds(3));
+        long before = time();
+
+        sql.run("CREATE OR REPLACE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads");
+        sim.runFor(ofSeconds(35));
+        sql.run(OVERDUE.replace("CREATE", "CREATE OR REPLACE"));
+
+        assertThat(time()).isGreaterThan(before);
+    }
+
     private void startLater(Duration by) {
         voters.forEach(SimNode::kill);
         voters.forEach(voter -> voter.jumpClock(by));
