@@ -1,6 +1,6 @@
 # A long clock jump left `now()` ahead
 
-Scripts: `long-clock-jump-leaves-now-ahead`, and `start-on-a-wild-clock-leaves-now-ahead`, which is open.
+Scripts: `long-clock-jump-leaves-now-ahead`, and two that are open: `start-on-a-wild-clock-leaves-now-ahead` and `lasting-clock-leap-leaves-now-behind`.
 
 **How it showed.** The clock was a day ahead for 40 s. Views over `now()` then stood in the future for a day, as did any that were made later.
 The developer found it by reading, after [the fix for short leaps](bug-clock-jump-freezes-now-and-spoils-backups.md).
@@ -21,3 +21,10 @@ Restarting all the controller's voters together ends that at once.
 
 **Open.** A start of every voter on a wild clock can't be told from a long outage, at least after a reboot, and following the clock is right for an outage. The views that
 exist then can't be brought back. Dropping them and making them again now works.
+
+A tester who had not written the code reviewed the fix, and found three things:
+
+- A leap that stays used to be followed within 35 s, and the old test required that. It is the same input as the wild clock up to the instant when that is put right, so one clock can't satisfy both, and
+  the assertion was turned around. That is the second open script. Not tried: following a leap at once if voters on several machines agree on it.
+- A view that was replaced by one without `now()`, and then back, could go back in time. An earlier definition now counts as reading the time. Its test was seen failing with that undone.
+- After time has been set back, a view that is made again under its old name can get `72000` for `AFTER` its own frontiers, since the dropped one's tombstone covers them. This was not reproduced or changed.
