@@ -110,7 +110,9 @@ PostgreSQL 16, without ICU. It compares at the end of each phase, and not at the
 Can it fail? With the test for rewrites taken out, 5 of 160 sequences did, and 4 without the stamps of membership. With the test of labels' stamps taken out, none of 160 did: a swap of labels shows only if
 no other change has the table copied. `PostgresMigrationsTest` has that case.
 
-Seeds from 200,000 then stalled, in rounds 10001, 10006, 10022 and 10023. [That bug](bug-views-stall-after-another-table-is-dropped-or-copied.md) has been fixed.
+The test then gained steps for partitions that come and go. Seeds from 200,000, ten sources at once, ran on a machine at a load of 100.
+After 520 had passed, every view of four sources (rounds 10001, 10006, 10022 and 10023) timed out, in a run with 11 kills of capture nodes. No answer was wrong.
+Seeds 200,000 to 200,519 then passed in under a minute at half that load. [The stall's bug](bug-views-stall-after-another-table-is-dropped-or-copied.md) has been fixed.
 
 Since then 10,000 new sequences have passed on PostgreSQL 18 with no wrong answer and no stall, each on its first run: 115,869 views were equal, and 5,225 had rightly failed, through 579 outages.
 In 28 rounds of 20 sequences, the test waited for a minute after the first DDL (`-Dsequences.rest=20`). Seven sources ran at once, on a machine with other work, while other fixes landed:
@@ -126,7 +128,7 @@ In 28 rounds of 20 sequences, the test waited for a minute after the first DDL (
 | 1,080,000 to 1,081,399 | `71674fac` |
 | 1,090,000 to 1,091,399 | `7c07ca5f` |
 
-Another 1,440 had passed just before, from 1,000,000 and 1,010,000. The sequences have no row filters and no promotions.
+Another 1,440 had passed just before, from 1,000,000 and 1,010,000, and 700 from 1,100,000 passed at `778c9afa`, after the last fix. The sequences have no row filters and no promotions.
 
 ## The default collation
 
