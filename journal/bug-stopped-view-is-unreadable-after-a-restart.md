@@ -13,5 +13,5 @@ So one that is still parked in a log that passes the controller's check has show
 
 **Cost.** A stopped view that can go on waits for the controller's next bookmark, which is logged twice a second. Two new commands in a shard's log.
 
-**Left.** A view that is not parked at the restart still waits until it can go on: one that stopped an instant before, or was in the middle of a try that had taken the lease. So does one that an
-earlier release had stopped, as a second tester saw, since no view is shown after an upgrade until it has filled again. Drop such a view, or mend what stops it.
+**Open** (`view-that-a-release-stopped-is-unreadable`). A view that is not parked at the restart still waits until it can go on: one that stopped an instant before, or was in the middle of a try that had taken the lease. So does one that an
+earlier release had stopped, as a second tester saw, since no view is shown after an upgrade until it has filled again. Drop such a view, or mend what stops it. Not tried: failing such reads at once with the limit's error.

@@ -19,4 +19,7 @@ were waiting for the host, on average. No answer was wrong in a run that ended.
 
 **Tried.** The gateways' part had [a new cause](bug-one-gateway-cannot-take-the-others-clients.md), which is fixed. No run on a quiet host has followed that fix.
 
+For the recovery from a long lag nothing was changed. By reading, a replica that catches up gives each reader a few steps for every 512 KB that it replays, which may be why the first seconds
+gain nothing. After that the ranges' own work on 30 s of changes decides. Longer leaps were considered and not tried, since a standby would take a long step for a holder that has stopped.
+
 **Tests.** `bugs/timed/`. Each needs a whole machine for minutes, so `./check` only names them. The scripts themselves have not been run.

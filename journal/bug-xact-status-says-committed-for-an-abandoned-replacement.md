@@ -10,6 +10,7 @@ and its status was `committed`. A tester who had not written the code found it.
 The same tester then found that an abandoned one turned `committed` after 1,024 later replacements, because only a list of that length said otherwise. One that leaves
 the list without having switched is now unknown.
 
-**Test.** `ReplacementFatesTest`, seen failing with each fix undone.
+**Test.** `ReplacementFatesTest`, seen failing with each fix undone. `aborted-replacement-later-turns-committed` is ok. The first script's one run after the fix, on a busy machine,
+did not reach its question: a control's cancel came before the controller's answer, so that `COMMIT` rightly got `40003`.
 
 **Cost.** Two more fields in the controller's checkpoint.
