@@ -39,10 +39,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two model clusters crash, lag and fail over, and the capture nodes and the controller suffer every fault. Each logged
@@ -68,20 +68,23 @@ class CaptureSimulationTest {
                 .hasStackTraceContaining(UNREAL);
     }
 
-    @Test
-    void nodesThatStartOnFullDisksStayUpAndGoOnWhenThereIsRoom() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void nodesThatStartOnFullDisksStayUpAndGoOnWhenThereIsRoom(int withRoom) {
         Run run = new Run(1, Flaw.NONE);
         run.play(false);
         List<SimNode> nodes =
                 run.sim.config().names(Role.CAPTURE).stream().map(run.sim::node).toList();
         for (SimNode node : nodes) {
             node.kill();
-            // One has room to open its sources, and then no quorum.
-            node.disk().setCapacity(node.disk().usedBytes() + (node.equals(nodes.getFirst()) ? 10 << 20 : 2000));
+            // One that has room opens its sources, and then has no quorum.
+            node.disk().setCapacity(node.disk().usedBytes() + (nodes.indexOf(node) < withRoom ? 10 << 20 : 2000));
             node.restart();
         }
         run.sim.runFor(Duration.ofSeconds(5));
-        assertThat(nodes.getLast().instance(Node.class).status().detail()).contains("disk is nearly full");
+        assertThat(nodes.subList(withRoom, nodes.size()))
+                .allSatisfy(node ->
+                        assertThat(node.instance(Node.class).status().detail()).contains("disk is nearly full"));
         for (SimNode node : nodes) {
             assertThat(node.isRunning()).isTrue();
             assertThat(node.instance(Node.class).status().ready()).isTrue();
