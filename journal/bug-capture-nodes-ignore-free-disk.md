@@ -27,6 +27,9 @@ In a later run one node had room to open the source, and then no quorum, so `up`
 
 **Left, by reading.** A node's scratch files are freed when it starts. If they took more than the reserve, it opens the source and may fill the disk again. It then needs more disk, as its message says.
 
+A tester who had not written the code could not show that, so it has no script. Under 0.2.0, on file systems of 600 MB, a transaction of 400 MB that repeated one value did not fill two disks in a minute. One of varied values filled one disk,
+but the folders held 1 MB each once the cluster was stopped, and this build started with no node out of space in the next 15 s. Neither try reached a full log beside big scratch files.
+
 ## A copy's backlog
 
 By reading, the developer found that the changes of a table that is being copied could fill the leader's disk, since only a majority's was checked. A backlog now gives up its edits below half of the reserve, and the

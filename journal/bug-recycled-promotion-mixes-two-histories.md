@@ -20,3 +20,6 @@ A primary with only one free WAL sender can't be compared, and `CREATE SOURCE` s
 
 **Left, by reading.** A standby that was seen while it lagged, and then follows a restored primary without a restart, still vouches for itself if its slot is lost and both have recycled the last commit. That would
 be a new snapshot with no stop. It can't mix two histories.
+
+**Shown, and open.** A tester who had not written the code did that while Freshet was down (`lagging-standby-hides-a-restore`). A row that the view had shown left it, and the source was `streaming`.
+With that standby restarted, the source stopped and the view kept the row.

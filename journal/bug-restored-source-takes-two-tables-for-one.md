@@ -12,3 +12,6 @@ the identity of any table that leaves the publication and returns.
 **Cost.** The ledger has one more stored field.
 
 **Left.** Two tables that an earlier release gave one identity keep it until one is dropped or the source is made again.
+
+**Shown, and open.** A tester who had not written the code restored with 0.2.0, and then upgraded (`tables-that-a-release-took-for-one-stay-so`). A grant on the old table, made after the upgrade, let its user read the new one.
+At the next DDL the old table's view showed the new one's rows. With this build doing the restore, both were right, as they were when the source was made again after the upgrade.

@@ -12,3 +12,6 @@ The tablespace alone would not do, as a table can be moved back.
 **Cost.** Such a table is copied if it is truncated and has a column altered between two checks. The ledger has one more stored field.
 
 **Left, by reading.** Between two checks, a table would have to be truncated, made unlogged, written, made logged, moved to another tablespace and back, and have an index rebuilt or moved.
+
+**Shown, and open.** A tester who had not written the code ran that chain in one transaction (`truncate-hides-an-unlogged-write`). The view kept 2 where PostgreSQL had 200, and the source was `streaming`.
+The view was right with `DELETE` in place of `TRUNCATE`, and for a table with a `text` column. `RESYNC` mended it.

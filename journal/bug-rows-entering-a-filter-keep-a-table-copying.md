@@ -27,3 +27,6 @@ logged as an error, so that nothing can show a wrong one, and the positions in b
 **Cost.** `freshet.changes` gives `72000` for such a row, where it did for the whole range.
 
 **Left.** The table is still copied if these rows take over half of the stream's time or 4 MB at once, or if gaps overlap for over a second, which would stall every other table. If that never stops, neither does the copying.
+
+**Shown, and open.** A tester who had not written the code had 3,000 rows enter each second for 30 s, on a busy machine (`rows-entering-a-filter-fast-keep-a-table-copying`). A read that could wait 18 s timed out.
+One new copy started in that time, so the script shows the stall, and not that copies repeat. Under `REPLICA IDENTITY FULL` the same load was followed with no copy.
