@@ -81,7 +81,6 @@
                   </excludes>
                   <systemPropertyVariables>
                     <e2e.forks>${e2e.forks}</e2e.forks>
-                    <e2e.fork>${surefire.forkNumber}</e2e.fork>
                   </systemPropertyVariables>
                 </configuration>
               </execution>

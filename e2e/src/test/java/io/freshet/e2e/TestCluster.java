@@ -90,8 +90,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** The layout on ports that are free, and that no test in another of this build's JVMs will choose. */
     public static Layout onFreePorts(Layout layout) throws IOException {
-        int forks = Integer.getInteger("e2e.forks", 1);
-        return Ports.anywhereFree(layout, Integer.getInteger("e2e.fork", 0) % forks, forks);
+        return Ports.anywhereFree(layout, PortShare.OWN.part(), PortShare.PARTS);
     }
 
     /** Waits, generously, for something that must come about. */

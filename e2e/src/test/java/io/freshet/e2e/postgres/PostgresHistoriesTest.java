@@ -230,6 +230,7 @@ class PostgresHistoriesTest {
                 assertThat(read(freshet, source)).isEqualTo(source.query(source.primary, "TABLE t"));
             }
             comeBackOldBesideAServerThatIsAsOld(freshet, source, savedLater);
+            freshet.psql("DROP SOURCE forgotten CASCADE").succeeded();
         }
     }
 
