@@ -13,5 +13,19 @@ So one that is still parked in a log that passes the controller's check has show
 
 **Cost.** A stopped view that can go on waits for the controller's next bookmark, which is logged twice a second. Two new commands in a shard's log.
 
-**Open** (`view-that-a-release-stopped-is-unreadable`). A view that is not parked at the restart still waits until it can go on: one that stopped an instant before, or was in the middle of a try that had taken the lease. So does one that an
-earlier release had stopped, as a second tester saw, since no view is shown after an upgrade until it has filled again. Drop such a view, or mend what stops it. Not tried: failing such reads at once with the limit's error.
+## A view that was not parked in time
+
+**How it showed.** Reads still waited for ever if the view stopped just before a crash or only after the restart, or if an earlier release had stopped it. So did reads of its dependents. A tester who had not written the code found it,
+with `stopped-view-is-unreadable-after-an-upgrade-or-a-crash`. `view-that-a-release-stopped-is-unreadable` shows the last case too.
+
+**Cause.** Only a view that is shown can be parked, and after an upgrade none is shown until it has filled again.
+
+**Fix.** Nothing proves that such a view's rows are the newest that were shown, so they stay hidden. The controller tells gateways which views are stopped. Twice a second, a gateway with a read that waits for one asks its store.
+If that has nothing to show twice running, the read fails with `54000` and the limit.
+
+**Test.** `StoppedViewSimulationTest.oneThatStopsOnlyAfterTheRestartFailsItsReadsUntilItCanGoOn` got no answer without the fix. Both scripts pass, the tester's in all three cases, and now accept only the rows or the limit's error.
+
+**Cost.** The release gave such a view's last rows, and this gives an error. A read of a view that stops in its first fill fails too, where it waited. A parked view's reads can get the error if its shard takes over half a second to open.
+Each read is entered in a map while it waits. `controller/watch` has a new field in its unreleased version 3.
+
+**Left**, by reading. A read that asks for a later frontier than a stopped view shows still waits, as in a transaction. So does a read after an upgrade if only the view's new plan passes a limit, and its old one doesn't.

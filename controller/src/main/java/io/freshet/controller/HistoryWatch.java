@@ -58,8 +58,7 @@ final class HistoryWatch {
     /** A stopped view can't catch up to show that its shard has forgotten nothing of it. */
     void observe(List<Group> groups) {
         stores.stopped(groups.stream()
-                .filter(group ->
-                        !group.superseded() && group.isBroken() && group.views().size() == 1)
+                .filter(Group::isStopped)
                 .map(group -> group.views().getFirst())
                 .toList());
     }

@@ -89,7 +89,8 @@ final class Watchers {
                         group.views(),
                         group.speaker().run().workerNames(),
                         setbacks.explain(group, waitingFor(group)),
-                        group.isSettled()));
+                        group.isSettled(),
+                        group.isStopped() ? group.breakage() : null));
         Watch.Groups current =
                 new Watch.Groups(Stream.concat(unplaced(groups), placed).toList());
         if (!current.equals(described)) {
@@ -115,7 +116,7 @@ final class Watchers {
             }
         }
         return bySources.entrySet().stream()
-                .map(each -> new Watch.Group(each.getValue(), List.of(), finder.waitingFor(each.getKey()), false))
+                .map(each -> new Watch.Group(each.getValue(), List.of(), finder.waitingFor(each.getKey()), false, null))
                 .filter(group -> group.waitingFor() != null);
     }
 

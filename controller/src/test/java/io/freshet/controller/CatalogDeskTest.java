@@ -57,6 +57,19 @@ class CatalogDeskTest {
         assertThat(replies.getLast()).isInstanceOf(CatalogWrites.Changed.class);
     }
 
+    @Test
+    void aDropIsNotMeasuredForItsGuard() {
+        write(create(1));
+        String name = state.catalog().table(1).orElseThrow().name();
+        desk = deskWith(1);
+        assertThat(write(new CatalogChange.RequireNoSuccessor(2, "a", name), new CatalogChange.DropTable(2)))
+                .isInstanceOfSatisfying(
+                        CatalogWrites.Refused.class,
+                        refused -> assertThat(refused.error().state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+        assertThat(write(new CatalogChange.RequireNoSuccessor(1, "a", name), new CatalogChange.DropTable(1)))
+                .isInstanceOf(CatalogWrites.Changed.class);
+    }
+
     private CatalogDesk deskWith(long limitBytes) {
         return new CatalogDesk(state, limitBytes, (command, done) -> log.add(() -> done.accept(state.apply(command))));
     }

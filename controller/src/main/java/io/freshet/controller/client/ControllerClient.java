@@ -227,6 +227,12 @@ public final class ControllerClient {
         return group == null ? "a worker to be assigned" : group.waitingFor();
     }
 
+    /** What the view needs if it is stopped and not being tried again, or else null. */
+    public @Nullable String breakage(long view) {
+        Watch.Group group = groupOfView.get(view);
+        return group == null || !isConnected() ? null : group.breakage();
+    }
+
     /** Whether the view and its standby are built, and are not being moved. */
     public boolean isSettled(long view) {
         Watch.Group group = groupOfView.get(view);

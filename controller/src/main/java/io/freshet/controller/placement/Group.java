@@ -177,6 +177,11 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
         return any(health -> health.phase() == Phase.BROKEN) && !any(RunHealth::isReady);
     }
 
+    /** Whether it is the one view to blame for a breakage, and no other try is under way. */
+    public boolean isStopped() {
+        return !superseded && isBroken() && views.size() == 1;
+    }
+
     /** What one of its runs that can't be computed waits for, or null if there is none. */
     public @Nullable String breakage() {
         return members.stream()

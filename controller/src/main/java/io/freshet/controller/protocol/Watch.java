@@ -64,10 +64,12 @@ public final class Watch {
      * @param workers those of the run that holds the leases, or is next in line
      * @param waitingFor why the views are stalled, or null if they are not
      * @param settled whether the group and its standby are built, and no other group is about to replace it
+     * @param breakage what its one view needs, while that is stopped and rests between tries; otherwise null
      */
     public record Group(
             List<Long> views,
             List<String> workers,
             @Nullable String waitingFor,
-            boolean settled) {}
+            boolean settled,
+            @Nullable String breakage) {}
 }

@@ -64,6 +64,49 @@ class StoppedViewSimulationTest {
         assertThat(sql.run(COUNT)).isEqualTo(shown);
     }
 
+    @Test
+    void oneThatStopsOnlyAfterTheRestartFailsItsReadsUntilItCanGoOn() {
+        sql.run("CREATE MATERIALIZED VIEW dependent AS SELECT count(*) FROM crossed");
+        sql.run("DELETE FROM a.ids WHERE id > 2");
+        sim.runFor(ofSeconds(35));
+        assertThat(sql.run(COUNT)).isEqualTo("64");
+        nodes(Role.WORKER).forEach(SimNode::kill);
+        sql.run("INSERT INTO a.ids SELECT generate_series(3, 1500)");
+        sim.runFor(ofSeconds(1));
+        stores.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
+        assertThat(ask("SET statement_timeout = '3s'; " + COUNT).state())
+                .as("it is only behind so far")
+                .isEqualTo("57014");
+
+        nodes(Role.WORKER).forEach(SimNode::restart);
+        for (String read : List.of(
+                COUNT,
+                "SELECT * FROM dependent",
+                "SELECT * FROM crossed, dependent",
+                "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE crossed; FETCH 1 FROM c")) {
+            SqlClient.Answer answer = ask(read);
+            assertThat(answer.state()).as(read).isEqualTo("54000");
+            assertThat(answer.message()).contains("is stopped", "a change to the view or its data, because");
+        }
+
+        sql.run("DELETE FROM a.ids WHERE id > 3");
+        sim.runFor(ofSeconds(35));
+        assertThat(sql.run(COUNT)).isEqualTo("729");
+    }
+
+    @Test
+    void aReadThatWaitsForALaterFrontierOfOneThatIsShownGoesOnWaiting() {
+        assertThat(ask("SET statement_timeout = '3s'; SET freshet.min_frontier = 'a:1000'; " + COUNT)
+                        .state())
+                .isEqualTo("57014");
+    }
+
+    private SqlClient.Answer ask(String query) {
+        return SqlClient.patient(sim, sql, sim.config().names(Role.GATEWAY).getFirst())
+                .run(query);
+    }
+
     private List<SimNode> nodes(Role role) {
         return sim.config().names(role).stream().map(sim::node).toList();
     }

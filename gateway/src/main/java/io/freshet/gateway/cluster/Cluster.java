@@ -53,6 +53,7 @@ public final class Cluster {
     private final Throttle throttle;
     private final TransactionIds transactionIds;
     private final FailingRows failingRows = new FailingRows(this);
+    private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
     private final long historyBase;
     private final long startedAt;
@@ -97,6 +98,10 @@ public final class Cluster {
 
     public FailingRows failingRows() {
         return failingRows;
+    }
+
+    public StoppedReads stoppedReads() {
+        return stoppedReads;
     }
 
     public Meters meters() {

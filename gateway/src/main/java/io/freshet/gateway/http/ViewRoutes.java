@@ -40,11 +40,14 @@ final class ViewRoutes {
                         job,
                         () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user)
                                 .thenCompose(request -> {
-                                    CompletableFuture<ViewRows> read = job.await(cluster.mirror()
-                                            .read(
+                                    CompletableFuture<ViewRows> read = cluster.stoppedReads()
+                                            .watch(
                                                     request.view(),
-                                                    request.filter(),
-                                                    cluster.minFrontier(request.settings())));
+                                                    job.await(cluster.mirror()
+                                                            .read(
+                                                                    request.view(),
+                                                                    request.filter(),
+                                                                    cluster.minFrontier(request.settings()))));
                                     return cluster.failingRows()
                                             .name(job, user, List.of(request.view()), read)
                                             .thenApply(rows -> new Contents(request.view(), rows));

@@ -181,10 +181,13 @@ final class InputReader {
 
     private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
         return job.evaluate(() -> Constants.fixViewFilter(input.filter(), bindings))
-                .thenCompose(filter -> job.await(
-                        at == null
-                                ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
-                                : at.pin().read(input.view(), filter, top)));
+                .thenCompose(filter -> cluster.stoppedReads()
+                        .watch(
+                                input.view(),
+                                job.await(
+                                        at == null
+                                                ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
+                                                : at.pin().read(input.view(), filter, top))));
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {

@@ -46,6 +46,10 @@ public final class Feed implements AutoCloseable {
     private final Consumer<Feed> onClose;
     private final Subscription subscription;
     private final Signal ready = new Signal();
+
+    /** Completes once the subscription has given an update, or is closed. */
+    private final CompletableFuture<Done> begun = new CompletableFuture<>();
+
     private final long openedAt;
     private long noticedAt;
     private long spokeAt;
@@ -80,6 +84,10 @@ public final class Feed implements AutoCloseable {
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
         this.spokeAt = noticedAt;
         this.subscription = cluster.mirror().subscribe(request, () -> onReady.accept(this));
+        var _ = cluster.stoppedReads().watch(view, begun).exceptionally(refusal -> {
+            end(Futures.toError(refusal).toException());
+            return Done.DONE;
+        });
     }
 
     public ViewDef view() {
@@ -150,6 +158,9 @@ public final class Feed implements AutoCloseable {
             checkPrivilege();
             letGo();
             Update update = failure == null ? subscription.poll() : null;
+            if (update != null && delivered == null) {
+                begun.complete(Done.DONE);
+            }
             delivered = update == null ? delivered : update.moment();
             if (update != null && update.heapBytes() > BIG_UPDATE_BYTES) {
                 SharedClaim claim = update.encoding(SharedClaim.class, shared -> new SharedClaim(shared.heapBytes()));
@@ -187,9 +198,13 @@ public final class Feed implements AutoCloseable {
             checkPrivilege();
             checkLag();
         } catch (SqlException e) {
-            failure = e;
-            wakeReader();
+            end(e);
         }
+    }
+
+    private void end(SqlException reason) {
+        failure = reason;
+        wakeReader();
     }
 
     private void checkLag() {
@@ -227,6 +242,7 @@ public final class Feed implements AutoCloseable {
 
     @Override
     public void close() {
+        begun.complete(Done.DONE);
         letGo();
         subscription.close();
         onClose.accept(this);

@@ -1,0 +1,99 @@
+package io.freshet.gateway.cluster;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.plan.ViewDef;
+import io.freshet.store.ViewStatus;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Fails one loop's reads of views that are stopped at a limit and have nothing to show, which could wait for ever. */
+public final class StoppedReads {
+    private static final Duration PERIOD = Duration.ofMillis(500);
+
+    private final Cluster cluster;
+    private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+
+    /** The views that had nothing to show at the last look. It takes two, since a shard shows nothing while it opens. */
+    private Set<Long> suspects = Set.of();
+
+    private boolean isLooking;
+    private long reads;
+
+    private record Waiting(ViewDef view, CompletableFuture<?> read) {}
+
+    StoppedReads(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Returns the read, which must complete on the loop, and fails it if its view turns out to be such a one. */
+    public <T> CompletableFuture<T> watch(ViewDef view, CompletableFuture<T> read) {
+        long number = reads++;
+        waiting.put(number, new Waiting(view, read));
+        Futures.onDone(read, () -> waiting.remove(number));
+        if (!isLooking) {
+            lookAgain();
+        }
+        return read;
+    }
+
+    private void lookAgain() {
+        isLooking = !waiting.isEmpty();
+        if (isLooking) {
+            cluster.env().schedule(PERIOD, this::look);
+        } else {
+            suspects = Set.of();
+        }
+    }
+
+    private void look() {
+        if (waiting.values().stream().anyMatch(each -> breakage(present(each.view)) != null)) {
+            var _ = cluster.mirror().statuses().thenAcceptAsync(this::judge, cluster.env());
+        } else {
+            judge(Map.of());
+        }
+    }
+
+    private void judge(Map<Long, ViewStatus> statuses) {
+        Set<Long> blank = new HashSet<>();
+        for (Waiting each : List.copyOf(waiting.values())) {
+            ViewDef view = present(each.view);
+            String breakage = breakage(view);
+            if (breakage != null && showsNothing(view, statuses.get(view.id()))) {
+                blank.add(view.id());
+                if (suspects.contains(view.id())) {
+                    each.read.completeExceptionally(new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "view \"" + view.name() + "\" is stopped, and can't be read: it needs " + breakage));
+                }
+            }
+        }
+        suspects = blank;
+        lookAgain();
+    }
+
+    private ViewDef present(ViewDef view) {
+        return cluster.catalog().successor(view).orElse(view);
+    }
+
+    private @Nullable String breakage(ViewDef view) {
+        return cluster.controller().breakage(view.id());
+    }
+
+    /** A shard that has not answered may have something. */
+    private static boolean showsNothing(ViewDef view, @Nullable ViewStatus status) {
+        if (status == null) {
+            return false;
+        }
+        Moment published = status.published();
+        return published == null || !view.isShownAt(published);
+    }
+}
