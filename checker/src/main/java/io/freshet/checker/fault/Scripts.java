@@ -200,7 +200,7 @@ final class Scripts {
             List<String> lost = LogFollower.lostAfter(clients, clients.judge().published());
             stage.say("the log no longer reaches the views of " + lost);
             if (lost.isEmpty()) {
-                stage.notDealt("every log is still kept; set source.retention_seconds to 20");
+                stage.notDealt("every log is still kept; set source.retention_seconds=20, source.retention_bytes=1MB");
             }
         }
         Pause.seconds(2);
