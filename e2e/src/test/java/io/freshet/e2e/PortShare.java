@@ -8,8 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 
 /**
- * The part of the ports that this JVM's clusters use. Surefire's fork numbers can't say: a parallel build deals them out
- * across its modules, so those of one module may be any.
+ * The part of the ports that this JVM's clusters use. A lock decides it, since Surefire's fork number reaches the
+ * tests as an empty property.
  *
  * @param lock held until the JVM ends
  */
