@@ -13,7 +13,22 @@ That alone would not do, since a tenant may be the only one for a while.
 
 A restored cluster has no ledger, so by reading the same could happen there. The catalog now has each table's name on the server too, and `noTwoTablesOrColumnsGetOneIdentity` checks that.
 
-**Left, by reading.** A backup of an earlier release has no such names, and no backup has those of tables that were already gone. A restore gives those to any table that is alone in having that name, or that came first.
+## Backups of earlier releases
 
-**Shown, and open.** A tester who had not written the code restored a backup of 0.2.0 after one tenant's schema had given way to another's (`old-backup-passes-a-view-to-another-schemas-table`). The first one's view showed
-the second's rows. With a backup of this build it failed with `55000`. Tables that were already gone at the backup were not tried.
+**How it showed.** A tester who had not written the code restored a backup of 0.2.0 after one tenant's schema had given way to another's (`old-backup-passes-a-view-to-another-schemas-table`). The first one's view showed
+the second's rows. The developer had found by reading that no backup had the names of tables that were already gone.
+
+**Cause.** Those releases didn't store a table's schema, so its name went to any table that was alone in having it.
+
+**Fix.** Both releases made a table's identity from its oid, so `LostSchemas` recognizes the original on the server, and takes its schema. If there is none, a name that a view uses is withheld, and one that no view uses passes without its grants.
+A view now stores its tables' names on the server too, so a backup has those of tables that are gone.
+
+**The exception.** A database that was made again, as from a dump, has other oids. Withholding every name there would fail all views of an ordinary recovery. So a table in `public` is taken on trust, unless some tables are recognized
+and it is younger than they all are. If the original was of another schema, and is gone, the view then reads the wrong table. Nothing in such a backup tells the two cases apart.
+A table that was already gone under an earlier release is taken for one of `public` too.
+
+**Failed attempt.** Trusting only tables that are older than the publication, which a dump makes last, failed `PostgresUpgradeTest`: its server is made again with the publication first.
+
+**Test.** `EarlierIdentitiesTest`, seen failing with the deciding lines taken out. The script passes, and so did an upgrade from 0.1.0 with keys of eight types outside `public`.
+
+**Cost.** One more stored field. After an old backup is restored, views fail if their table has been made again since, or is outside `public` in a database that was loaded from a dump, although it may be the right one.

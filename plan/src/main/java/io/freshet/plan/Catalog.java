@@ -42,6 +42,9 @@ public final class Catalog {
     private final Map<Long, TableDef> tables = new LinkedHashMap<>();
     private final Map<TableName, TableDef> tablesByName = new HashMap<>();
     private final Map<Long, TableDef> tablesByRelation = new HashMap<>();
+    /** The identities that release 0.2.0 gave to several tables, until their source's next snapshot. */
+    private final Set<Long> sharedRelations = new HashSet<>();
+
     final ViewNames views;
     final Replacements replacements;
     final List<IndexDef> indexes;
@@ -193,7 +196,21 @@ public final class Catalog {
 
     /** The present copy of a table. */
     public Optional<TableDef> tableOfRelation(long relation) {
-        return Optional.ofNullable(tablesByRelation.get(relation));
+        return Optional.ofNullable(tablesByRelation.get(relation))
+                .filter(_ -> !sharedRelations.contains(relation))
+                .or(() -> table(relation).filter(table -> sharedRelations.contains(table.relation())));
+    }
+
+    /** What grants and views know a table by. Tables that were given one identity go by the ids of those copies instead. */
+    public long relationOf(TableDef table) {
+        return tableOfRelation(table.id()).isPresent() ? table.id() : table.relation();
+    }
+
+    /** Whether a grant on this is kept. */
+    boolean hasRelation(long relation) {
+        return tableOfRelation(relation).isPresent()
+                || sharedRelations.contains(relation)
+                || views.ofRelation(relation) != null;
     }
 
     /** That of the last {@link CatalogChange.FollowTables} for the source, or 0. */
@@ -226,7 +243,7 @@ public final class Catalog {
     /** What grants on the table or view with this id are filed under. */
     public long relationOf(long id) {
         return view(id).map(ViewDef::relation)
-                .or(() -> table(id).map(TableDef::relation))
+                .or(() -> table(id).map(this::relationOf))
                 .orElse(id);
     }
 
@@ -335,7 +352,10 @@ public final class Catalog {
     }
 
     void add(TableDef table) {
-        tablesByRelation.put(table.relation(), table);
+        TableDef other = tablesByRelation.put(table.relation(), table);
+        if (other != null && other.id() != table.id()) {
+            sharedRelations.add(table.relation());
+        }
         tables.put(table.id(), table);
         tablesByName.put(new TableName(table.source(), table.name()), table);
     }
@@ -347,6 +367,7 @@ public final class Catalog {
     void remove(TableDef table) {
         tables.remove(table.id());
         tablesByRelation.remove(table.relation());
+        sharedRelations.remove(table.relation());
         tablesByName.remove(new TableName(table.source(), table.name()));
     }
 }

@@ -50,8 +50,7 @@ final class CatalogEdit {
         }
         next.replacements.settle(next.version());
         next.indexes.removeIf(index -> !isIndexable(index));
-        return next.roles()
-                .apply(roleChanges, id -> next.tableOfRelation(id).isPresent() || next.views.ofRelation(id) != null);
+        return next.roles().apply(roleChanges, next::hasRelation);
     }
 
     private Optional<SourceDef> followed(long id) {

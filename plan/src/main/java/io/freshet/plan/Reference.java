@@ -4,14 +4,21 @@ import io.freshet.expr.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a name in a view's query meant when the query was written. With these the query can be bound again after its
  * tables and columns have been renamed, retyped or added to, and still mean the same.
  *
  * @param columns those that the query could see, in the order of {@code *}
+ * @param sqlName the {@link Upstream#sqlName} of a followed table that had this name, if it is known
  */
-public record Reference(String schema, String name, long relation, List<Column> columns) {
+public record Reference(
+        String schema,
+        String name,
+        long relation,
+        List<Column> columns,
+        @Nullable String sqlName) {
     /**
      * One column under the name that the query knows.
      *
@@ -19,6 +26,20 @@ public record Reference(String schema, String name, long relation, List<Column> 
      * @param needed whether the query's answer depends on it
      */
     public record Column(String name, long id, SqlType type, boolean needed) {}
+
+    /** To anything but a followed table. */
+    public Reference(String schema, String name, long relation, List<Column> columns) {
+        this(schema, name, relation, columns, null);
+    }
+
+    public Reference with(long otherRelation, List<Column> otherColumns) {
+        return new Reference(schema, name, otherRelation, otherColumns, sqlName);
+    }
+
+    /** Now that it has been found to mean this table. */
+    public Reference to(TableDef table, long identity, List<Column> found) {
+        return new Reference(schema, name, identity, found, table.name().equals(name) ? table.sqlName() : sqlName);
+    }
 
     /** Those of a plan that is as the binder made it. */
     static List<Reference> of(Plan plan) {
@@ -28,7 +49,7 @@ public record Reference(String schema, String name, long relation, List<Column> 
                 List<Column> columns = table.visiblePlaces().stream()
                         .map(place -> column(table.columns().get(place), table.columnId(place), needed.get(place)))
                         .toList();
-                references.add(new Reference(table.source(), table.name(), table.relation(), columns));
+                references.add(new Reference(table.source(), table.name(), table.relation(), columns, table.sqlName()));
             } else if (leaf instanceof Plan.ViewScan view) {
                 List<Column> columns = IntStream.range(0, view.columns().size())
                         .mapToObj(place -> column(view.columns().get(place), 0, needed.get(place)))

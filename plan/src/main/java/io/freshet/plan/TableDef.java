@@ -120,6 +120,11 @@ public record TableDef(
         return upstream == null ? place : upstream.columnIds().get(place);
     }
 
+    /** See {@link Upstream#sqlName}. */
+    public @Nullable String sqlName() {
+        return upstream == null ? null : upstream.sqlName();
+    }
+
     /** See {@link Upstream#copiedAt}. */
     public long copiedAt() {
         return upstream == null ? 0 : upstream.copiedAt();

@@ -1,7 +1,11 @@
 package io.freshet.plan;
 
+import io.freshet.core.Hashing;
 import io.freshet.expr.Collation;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +49,16 @@ public record Upstream(
     }
 
     public Upstream {
-        columnIds = List.copyOf(columnIds);
+        columnIds = Set.copyOf(columnIds).size() == columnIds.size() ? List.copyOf(columnIds) : apart(columnIds);
+    }
+
+    /** Release 0.2.0 could give two columns one identity. Neither keeps it, so whatever has only that goes by the name. */
+    private static List<Long> apart(List<Long> ids) {
+        return IntStream.range(0, ids.size())
+                .mapToObj(place -> Collections.frequency(ids, ids.get(place)) == 1
+                        ? ids.get(place)
+                        : Hashing.combine(ids.get(place), place))
+                .toList();
     }
 
     public Upstream(

@@ -24,7 +24,7 @@ public record User(long role, String name) {
     /** Whether the user may read every table and view that this view's own query names. */
     public boolean mayReadInputs(Catalog catalog, ViewDef view) {
         return view.plan().find(Plan.TableScan.class).stream()
-                        .allMatch(scan -> mayRead(catalog, scan.table().relation()))
+                        .allMatch(scan -> mayRead(catalog, catalog.relationOf(scan.table())))
                 && view.plan().find(Plan.ViewScan.class).stream().allMatch(scan -> mayRead(catalog, scan.relation()));
     }
 

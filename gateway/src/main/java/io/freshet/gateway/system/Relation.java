@@ -87,7 +87,7 @@ record Relation(
         Set<Long> taken = new HashSet<>();
         List<Relation> all = new ArrayList<>();
         for (TableDef table : caller.user().tables(catalog)) {
-            long oid = oid(FIRST_TABLE_OID, table.relation(), taken);
+            long oid = oid(FIRST_TABLE_OID, catalog.relationOf(table), taken);
             List<SortKey> key = table.primaryKey().stream()
                     .map(place -> SortKey.ascending(table.visiblePlaces().indexOf(place)))
                     .toList();
@@ -98,7 +98,7 @@ record Relation(
                     table.name(),
                     table.visibleColumns(),
                     null,
-                    RoleCatalog.accessList(caller, table.relation()),
+                    RoleCatalog.accessList(caller, catalog.relationOf(table)),
                     key.isEmpty() ? List.of() : List.of(new Index(oid + 1, table.keyConstraint(), true, key))));
         }
         for (ViewDef view : caller.user().views(catalog)) {

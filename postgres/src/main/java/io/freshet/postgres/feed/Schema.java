@@ -13,10 +13,12 @@ import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,9 +38,17 @@ public final class Schema {
     private final Map<Long, Followed> byOid = new HashMap<>();
     private final Map<String, TableDef> byName = new HashMap<>();
 
+    /** The identities that an earlier release gave to several tables. Each of those goes on as its last copy's id. */
+    private final Set<Long> shared;
+
     private @Nullable Long salt;
 
-    private Schema(SourceDef source, TableNames naming, @Nullable Long salt) {
+    private Schema(SourceDef source, List<TableDef> known, TableNames naming, @Nullable Long salt) {
+        Set<Long> seen = new HashSet<>();
+        this.shared = known.stream()
+                .map(TableDef::relation)
+                .filter(relation -> !seen.add(relation))
+                .collect(Collectors.toSet());
         this.naming = naming;
         this.source = source;
         this.salt = salt;
@@ -46,16 +56,19 @@ public final class Schema {
 
     /** The tables of a new source. No moment comes before its first snapshot, so they can be read at any. */
     public static List<Followed> first(SourceDef source, Layout layout) {
-        return new Schema(source, TableNames.NONE, null)
+        return new Schema(source, List.of(), TableNames.NONE, null)
                 .follow(layout, 0, _ -> Optional.empty()).stream()
                         .map(table -> table.with(table.upstream().copied(0)))
                         .toList();
     }
 
-    /** For a server whose oids mean what they did when these were described. */
+    /** For a server whose oids mean what they did when these were described. Earlier releases made no salt where one was due. */
     static Schema byIdentity(SourceDef source, Ledger known, TableNames naming) {
-        Schema schema = new Schema(source, naming, known.salt());
+        Schema schema = new Schema(source, known.definitions(), naming, known.salt());
         known.tables().forEach(table -> schema.byOid.put(table.published().oid(), table));
+        if (known.formerNames() == null && !known.tables().stream().allMatch(schema::hasOwnIdentities)) {
+            schema.salt = newId();
+        }
         return schema;
     }
 
@@ -64,9 +77,13 @@ public final class Schema {
      * identity that its oid or number would not give it, that may be another's, so new ones are made with a new salt.
      */
     static Schema byName(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
-        Schema schema = new Schema(source, naming.withoutOids(known), null);
-        known.forEach(table -> schema.byName.put(table.name(), table));
-        if (!schema.follow(layout, 0, _ -> Optional.empty()).stream().allMatch(schema::hasOwnIdentities)) {
+        Schema schema = new Schema(source, known, naming.withoutOids(), null);
+        Set<String> claimed = naming.claimed();
+        known.stream()
+                .filter(table -> claimed.contains(table.name()))
+                .forEach(table -> schema.byName.put(table.name(), table));
+        if (!schema.shared.isEmpty()
+                || !schema.follow(layout, 0, _ -> Optional.empty()).stream().allMatch(schema::hasOwnIdentities)) {
             schema.salt = newId();
         }
         return schema;
@@ -152,7 +169,7 @@ public final class Schema {
             }
         }
         Upstream upstream = new Upstream(
-                before.relation(),
+                relationOf(before),
                 ids,
                 retypes,
                 before.copiedAt(),
@@ -179,7 +196,7 @@ public final class Schema {
                 .toList();
         return new TableDef(newId(), source.name(), name, columns, keyOf(table, columns))
                 .with(new Upstream(
-                        before == null ? identityOf(table) : before.relation(),
+                        before == null ? identityOf(table) : relationOf(before),
                         ids,
                         0,
                         Upstream.COPYING,
@@ -187,6 +204,10 @@ public final class Schema {
                         Upstream.Heirs.NONE,
                         table.collation(),
                         table.encoding()));
+    }
+
+    private long relationOf(TableDef before) {
+        return shared.contains(before.relation()) ? before.id() : before.relation();
     }
 
     private static boolean wasEverWhole(TableDef table) {
@@ -200,8 +221,15 @@ public final class Schema {
     }
 
     private long identityOf(long oid) {
-        return Hashing.combine(Hashing.combine(source.id(), salt == null ? source.resyncs() : salt), oid) >>> 2
-                | LEAST_ID;
+        return identityOf(source, salt == null ? source.resyncs() : salt, oid);
+    }
+
+    static long identityOf(SourceDef source, long salt, long oid) {
+        return idFrom(Hashing.combine(Hashing.combine(source.id(), salt), oid));
+    }
+
+    static long idFrom(long hash) {
+        return hash >>> 2 | LEAST_ID;
     }
 
     private long identityOf(Layout.Table table, Layout.Column column) {
@@ -211,8 +239,9 @@ public final class Schema {
     private boolean hasOwnIdentities(Followed defined) {
         Layout.Table table = defined.published();
         return defined.table().relation() == identityOf(table)
-                && defined.upstream()
-                        .columnIds()
+                && defined.table().visiblePlaces().stream()
+                        .map(defined.table()::columnId)
+                        .toList()
                         .equals(table.columns().stream()
                                 .map(column -> identityOf(table, column))
                                 .toList());

@@ -119,7 +119,7 @@ final class Snapshot {
         SourceDef source = bench.source();
         Optional<Ledger> last = Ledger.of(log.standing());
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
-                .orElse(TableNames.NONE);
+                .orElseGet(() -> TableNames.of(catalog, source, layout));
         Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
                 ? Schema.byIdentity(source, last.get(), naming)
                 : Schema.byName(

@@ -2,15 +2,19 @@ package io.freshet.postgres.feed;
 
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.Session;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,12 +24,14 @@ import java.util.stream.Stream;
  * name, so a name that a view has used passes only to a table that is called the same on the server.
  *
  * @param claims the present tables' first
- * @param familiar names that an earlier release gave to tables, and didn't say to which
  */
-record TableNames(List<Claim> claims, Set<String> familiar) {
-    static final TableNames NONE = new TableNames(List.of(), Set.of());
+record TableNames(List<Claim> claims) {
+    static final TableNames NONE = new TableNames(List.of());
 
-    private static final String USUAL_SCHEMA = "public";
+    static final String USUAL_SCHEMA = "public";
+
+    /** In place of a name on the server that can't be told. No table has it. */
+    private static final String LOST = "";
 
     /** @param oid 0 if the server may have been replaced since */
     record Claim(String name, String sqlName, long oid) {}
@@ -38,35 +44,71 @@ record TableNames(List<Claim> claims, Set<String> familiar) {
                         table.table().name(),
                         table.published().sqlName(),
                         table.published().oid())));
-        if (ledger.formerNames() != null && !ledger.formerNames().isEmpty()) {
-            Set<String> used = Stream.concat(catalog.views().stream(), catalog.replacements().drafts().stream())
-                    .filter(view -> view.sources().contains(source))
-                    .map(ViewDef::meanings)
-                    .flatMap(List::stream)
-                    .filter(reference -> reference.schema().equals(source))
-                    .map(Reference::name)
-                    .collect(Collectors.toSet());
+        if (ledger.formerNames() == null) {
+            return withNamesInViews(claims, catalog, source);
+        }
+        if (!ledger.formerNames().isEmpty()) {
+            Set<String> used = namesInViews(catalog, source);
             ledger.formerNames().stream()
                     .filter(claim -> used.contains(claim.name()))
                     .forEach(claims::add);
         }
-        return new TableNames(claims, Set.of());
+        return new TableNames(claims);
     }
 
-    /** For a server whose oids may mean other tables, and a log that may have no ledger of these. */
-    TableNames withoutOids(List<TableDef> known) {
-        List<Claim> all = new ArrayList<>();
-        claims.forEach(claim -> all.add(new Claim(claim.name(), claim.sqlName(), 0)));
-        Set<String> unclaimed = new HashSet<>();
-        for (TableDef table : claims.isEmpty() ? known : List.<TableDef>of()) {
-            String sqlName = table.upstream() == null ? null : table.upstream().sqlName();
-            if (sqlName == null) {
-                unclaimed.add(table.name());
-            } else {
-                all.add(new Claim(table.name(), sqlName, 0));
-            }
+    /** For a log that has no ledger: those that the catalog tells of. */
+    static TableNames of(Catalog catalog, SourceDef source, Layout layout) {
+        List<TableDef> known = catalog.tablesOf(source.name());
+        LostSchemas lost = new LostSchemas(source, known, layout);
+        Set<String> used = namesInViews(catalog, source.name());
+        List<Claim> claims = new ArrayList<>();
+        for (TableDef table : known) {
+            Optional.ofNullable(table.sqlName())
+                    .or(() -> lost.namesakeOf(table).map(Layout.Table::sqlName))
+                    .or(() -> Optional.of(LOST).filter(_ -> used.contains(table.name())))
+                    .ifPresent(sqlName -> claims.add(new Claim(table.name(), sqlName, 0)));
         }
-        return new TableNames(all, unclaimed);
+        return withNamesInViews(claims, catalog, source.name());
+    }
+
+    /** With those of tables that are gone or renamed. One that an earlier release lost is taken for the usual schema's. */
+    private static TableNames withNamesInViews(List<Claim> present, Catalog catalog, String source) {
+        Map<String, Claim> claims = new LinkedHashMap<>();
+        present.forEach(claim -> claims.put(claim.name(), claim));
+        referencesTo(catalog, source).forEach(reference -> {
+            String sqlName = reference.sqlName();
+            if (sqlName == null && catalog.tableOfRelation(reference.relation()).isEmpty()) {
+                sqlName = Session.identifier(USUAL_SCHEMA) + "." + Session.identifier(reference.name());
+            }
+            if (sqlName != null) {
+                claims.putIfAbsent(reference.name(), new Claim(reference.name(), sqlName, 0));
+            }
+        });
+        return new TableNames(List.copyOf(claims.values()));
+    }
+
+    private static Set<String> namesInViews(Catalog catalog, String source) {
+        return referencesTo(catalog, source).map(Reference::name).collect(Collectors.toSet());
+    }
+
+    private static Stream<Reference> referencesTo(Catalog catalog, String source) {
+        return Stream.concat(catalog.views().stream(), catalog.replacements().drafts().stream())
+                .filter(view -> view.sources().contains(source))
+                .map(ViewDef::meanings)
+                .flatMap(List::stream)
+                .filter(reference -> reference.schema().equals(source));
+    }
+
+    /** For a server whose oids may mean other tables. */
+    TableNames withoutOids() {
+        return new TableNames(claims.stream()
+                .map(claim -> new Claim(claim.name(), claim.sqlName(), 0))
+                .toList());
+    }
+
+    /** The names that can pass only to a table that is called the same on the server. */
+    Set<String> claimed() {
+        return claims.stream().map(Claim::name).collect(Collectors.toSet());
     }
 
     /** The claims that are left once these names have been given. */
@@ -86,23 +128,15 @@ record TableNames(List<Claim> claims, Set<String> familiar) {
                 layout.tables().stream().collect(Collectors.groupingBy(Layout.Table::name, Collectors.counting()));
         Map<Long, String> names = new HashMap<>();
         for (Layout.Table table : layout.tables()) {
-            String longer = longer(table, table.name());
             if (bySqlName.containsKey(table.sqlName())) {
                 names.put(table.oid(), bySqlName.get(table.sqlName()));
-            } else if (familiar.contains(longer)
-                    && !owners.containsKey(longer)
-                    && !namesakes.containsKey(longer)
-                    && !names.containsValue(longer)) {
-                names.put(table.oid(), longer);
             }
         }
         Set<String> taken = new HashSet<>(names.values());
         for (Layout.Table table : layout.tables().stream()
                 .sorted(Comparator.comparing(each -> !each.schema().equals(USUAL_SCHEMA)))
                 .toList()) {
-            boolean plain = table.schema().equals(USUAL_SCHEMA)
-                    || namesakes.getOrDefault(table.name(), 0L) == 1
-                    || familiar.contains(table.name());
+            boolean plain = table.schema().equals(USUAL_SCHEMA) || namesakes.getOrDefault(table.name(), 0L) == 1;
             names.computeIfAbsent(
                     table.oid(),
                     oid -> Stream.iterate(
@@ -114,7 +148,7 @@ record TableNames(List<Claim> claims, Set<String> familiar) {
         return names;
     }
 
-    private static String longer(Layout.Table table, String name) {
+    static String longer(Layout.Table table, String name) {
         return table.schema() + "_" + name;
     }
 }

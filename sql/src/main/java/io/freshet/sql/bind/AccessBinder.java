@@ -4,7 +4,6 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
@@ -113,7 +112,7 @@ final class AccessBinder {
         return relations
                 .findView(name)
                 .map(ViewDef::relation)
-                .orElseGet(() -> relations.table(name).relation());
+                .orElseGet(() -> catalog.relationOf(relations.table(name)));
     }
 
     private Stream<Long> relationsIn(String schema) {
@@ -125,7 +124,7 @@ final class AccessBinder {
         }
         return catalog.tables().stream()
                 .filter(table -> table.source().equals(schema))
-                .map(TableDef::relation);
+                .map(catalog::relationOf);
     }
 
     private long role(String name) {

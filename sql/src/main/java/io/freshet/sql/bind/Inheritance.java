@@ -39,7 +39,8 @@ final class Inheritance {
         if (family.put(table.id(), table) == null) {
             table.heirs()
                     .relations()
-                    .forEach(heir -> gather(catalog.tableOfRelation(heir).orElseThrow(), catalog, family));
+                    .forEach(heir ->
+                            gather(catalog.tableOfRelation(heir).orElseThrow(() -> unclear(table)), catalog, family));
         }
     }
 
@@ -56,6 +57,13 @@ final class Inheritance {
             }
         }
         return new Plan.Project(new Plan.TableScan(heir), outputs);
+    }
+
+    private static SqlException unclear(TableDef parent) {
+        return new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the children of table " + parent.qualifiedName()
+                        + " are not known until its source has a new snapshot");
     }
 
     private static SqlException incomplete(TableDef table, String missing) {

@@ -8,12 +8,13 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,23 +72,19 @@ final class KnownEnums {
             if (in(List.of(reference)).isEmpty()) {
                 return reference;
             }
-            List<Enumeration> planned = Lists.concat(
-                    scanned(view.plan(), relation -> relation == reference.relation()), lastOfCasts(references));
-            return new Reference(
-                    reference.schema(),
-                    reference.name(),
-                    reference.relation(),
-                    Lists.map(reference.columns(), column -> {
-                        if (!(column.type().scalar().detail() instanceof Enumeration written)) {
-                            return column;
-                        }
-                        Enumeration last = counterpart(written, planned).orElse(written);
-                        Optional<Enumeration> now = isOfCast(reference)
-                                ? counterpart(last, near(view.sources()))
-                                : enums(presentType(reference, column, replanned).stream()).stream()
-                                        .findFirst();
-                        return carried(column, written, last, now.orElse(written));
-                    }));
+            List<Enumeration> planned =
+                    Lists.concat(scanned(view.plan(), scan -> isOf(reference, scan)), lastOfCasts(references));
+            return reference.with(reference.relation(), Lists.map(reference.columns(), column -> {
+                if (!(column.type().scalar().detail() instanceof Enumeration written)) {
+                    return column;
+                }
+                Enumeration last = counterpart(written, planned).orElse(written);
+                Optional<Enumeration> now = isOfCast(reference)
+                        ? counterpart(last, near(view.sources()))
+                        : enums(presentType(reference, column, replanned).stream()).stream()
+                                .findFirst();
+                return carried(column, written, last, now.orElse(written));
+            }));
         });
     }
 
@@ -114,7 +111,7 @@ final class KnownEnums {
                     .findFirst();
         }
         return References.tableOf(reference, catalog).flatMap(table -> {
-            int field = References.fieldOf(reference, column, table);
+            int field = References.fieldOf(reference, column, table, catalog);
             return field < 0
                     ? Optional.empty()
                     : Optional.of(table.visibleColumns().get(field).type());
@@ -164,12 +161,17 @@ final class KnownEnums {
                 .map(ColumnDef::type));
     }
 
-    private static List<Enumeration> scanned(Plan plan, LongPredicate relations) {
-        return enums(Stream.<Plan>concat(
-                        plan.find(Plan.TableScan.class).stream()
-                                .filter(scan -> relations.test(scan.table().relation())),
-                        plan.find(Plan.ViewScan.class).stream().filter(scan -> relations.test(scan.relation())))
-                .flatMap(scan -> scan.types().stream()));
+    private boolean isOf(Reference reference, Plan scan) {
+        return scan instanceof Plan.TableScan(TableDef table)
+                ? catalog.relationOf(table) == reference.relation()
+                : ((Plan.ViewScan) scan).relation() == reference.relation();
+    }
+
+    private static List<Enumeration> scanned(Plan plan, Predicate<Plan> among) {
+        return enums(
+                Stream.<Plan>concat(plan.find(Plan.TableScan.class).stream(), plan.find(Plan.ViewScan.class).stream())
+                        .filter(among)
+                        .flatMap(scan -> scan.types().stream()));
     }
 
     private static List<Enumeration> enums(Stream<SqlType> types) {

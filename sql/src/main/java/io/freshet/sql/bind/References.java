@@ -9,6 +9,7 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -53,6 +54,19 @@ final class References {
                 .map(i -> schema.equals(Catalog.VIEW_SCHEMA) ? view(references.get(i)) : table(i, only));
     }
 
+    /** Where several tables had one identity, a name means the one that the plan reads under it, or else whichever has it. */
+    static List<Reference> toldApart(List<Reference> references, Plan plan, Catalog catalog) {
+        List<TableDef> read = Lists.map(plan.find(Plan.TableScan.class), Plan.TableScan::table);
+        return Lists.map(
+                references,
+                written -> read.stream()
+                        .filter(table -> table.relation() == written.relation()
+                                && table.name().equals(written.name()))
+                        .findFirst()
+                        .map(table -> written.with(catalog.relationOf(table), written.columns()))
+                        .orElse(written));
+    }
+
     static Optional<ViewDef> viewOf(Reference written, Catalog catalog) {
         return catalog.viewOfRelation(written.relation()).or(() -> catalog.view(written.name()));
     }
@@ -62,8 +76,8 @@ final class References {
     }
 
     /** Which of the table's visible columns one of the query's is, or -1. */
-    static int fieldOf(Reference written, Reference.Column column, TableDef table) {
-        boolean same = table.relation() == written.relation();
+    static int fieldOf(Reference written, Reference.Column column, TableDef table, Catalog catalog) {
+        boolean same = catalog.relationOf(table) == written.relation();
         List<Long> ids = Lists.map(table.visiblePlaces(), table::columnId);
         int field = same ? ids.indexOf(column.id()) : -1;
         if (field >= 0) {
@@ -92,7 +106,7 @@ final class References {
         List<Integer> fields = new ArrayList<>();
         List<Reference.Column> found = new ArrayList<>();
         for (Reference.Column column : written.columns()) {
-            int field = fieldOf(written, column, table);
+            int field = fieldOf(written, column, table, context.catalog());
             fields.add(field);
             found.add(
                     field < 0
@@ -105,7 +119,7 @@ final class References {
                                             table.visibleColumns().get(field).type()),
                                     column.needed()));
         }
-        references.set(index, new Reference(written.schema(), written.name(), table.relation(), found));
+        references.set(index, written.to(table, context.catalog().relationOf(table), found));
         return under(written, new Relations(context).scan(table, only), fields);
     }
 

@@ -173,7 +173,8 @@ public final class Replanner {
         List<SqlException> refusals = new ArrayList<>();
         for (List<Reference> reading : LostMeanings.readings(view)) {
             try {
-                List<Reference> meanings = new KnownEnums(catalog).withPresentIds(reading, view, this::nextOf);
+                List<Reference> meanings = new KnownEnums(catalog)
+                        .withPresentIds(References.toldApart(reading, view.plan(), catalog), view, this::nextOf);
                 Databases databases = new Databases(catalog, KnownEnums.in(meanings));
                 bound.add(Context.bind(environment, List.of(), 0, databases, context -> bind(view, meanings, context)));
             } catch (SqlException e) {

@@ -1,0 +1,80 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.core.Hashing;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
+import io.freshet.postgres.server.Layout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The first two releases' catalogs don't say which schema a table was of. But they made its identity from its oid, so the
+ * server's table can be recognized for as long as it has that.
+ */
+final class LostSchemas {
+    private final SourceDef source;
+    private final Map<String, List<Layout.Table>> byName = new HashMap<>();
+    private final Map<Long, Layout.Table> byIdentity = new HashMap<>();
+
+    /** The highest among the tables that are recognized. A table with a higher one was made after them all. */
+    private final long newestOid;
+
+    LostSchemas(SourceDef source, List<TableDef> known, Layout layout) {
+        this.source = source;
+        for (Layout.Table table : layout.tables()) {
+            Stream.iterate(table.name(), name -> TableNames.longer(table, name))
+                    .limit(3)
+                    .forEach(name ->
+                            byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(table));
+            LongStream.rangeClosed(0, source.resyncs())
+                    .forEach(resyncs -> byIdentity.put(Schema.identityOf(source, resyncs, table.oid()), table));
+        }
+        this.newestOid = known.stream()
+                .flatMap(table -> originalOf(table).stream())
+                .mapToLong(Layout.Table::oid)
+                .max()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * The table that is called on the server as this one was, if that can be told. A database that has been made again, as from a
+     * dump, has other oids. So the usual schema is taken on trust, unless its table is seen to be a later one.
+     */
+    Optional<Layout.Table> namesakeOf(TableDef known) {
+        List<Layout.Table> candidates = byName.getOrDefault(known.name(), List.of());
+        Optional<Layout.Table> original = originalOf(known);
+        return original.filter(candidates::contains)
+                .or(() -> original.flatMap(renamed -> candidates.stream()
+                        .filter(table -> table.schema().equals(renamed.schema()))
+                        .findFirst()))
+                .or(() -> candidates.stream()
+                        .filter(table -> table.schema().equals(TableNames.USUAL_SCHEMA) && table.oid() < newestOid)
+                        .findFirst());
+    }
+
+    private Optional<Layout.Table> originalOf(TableDef known) {
+        return Optional.ofNullable(byIdentity.get(known.relation()))
+                .or(() -> byName.getOrDefault(known.name(), List.of()).stream()
+                        .filter(table -> firstReleasesIdentity(table, known) == known.relation())
+                        .findFirst());
+    }
+
+    private long firstReleasesIdentity(Layout.Table table, TableDef known) {
+        long hash = Hashing.combine(
+                Hashing.combine(source.id(), table.oid()), table.sqlName().hashCode());
+        for (int place : known.primaryKey()) {
+            ColumnDef part = known.columns().get(place);
+            int number = table.column(part.name()).map(Layout.Column::number).orElse(0);
+            hash = Hashing.combine(
+                    Hashing.combine(hash, number),
+                    part.type().storedAs().toString().hashCode());
+        }
+        return Schema.idFrom(hash);
+    }
+}

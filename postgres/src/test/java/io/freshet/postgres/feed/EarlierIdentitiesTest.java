@@ -1,0 +1,243 @@
+package io.freshet.postgres.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.Roles;
+import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.server.Layout;
+import io.freshet.sql.Sql;
+import io.freshet.sql.bind.Replanner;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of views and grants at the first snapshot after an earlier release's catalog is opened. */
+class EarlierIdentitiesTest {
+    private static final SourceDef SOURCE = new SourceDef(1, "s", List.of(), "p", 0, 0);
+    private static final long EVERYONE = Roles.PUBLIC.id();
+
+    private Catalog catalog = Catalog.empty(List.of()).apply(new CatalogChange.CreateSource(SOURCE));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tablesWithOneIdentityKeepTheirViewsAndShareNoGrant(boolean hasLedger) {
+        Layout.Table old = published(10, "public", "t_old", "k");
+        Layout.Table fresh = published(11, "public", "t", "k");
+        Ledger ledger = earlier(as(old, "t_old", 10, 1), as(fresh, "t", 10, 1));
+        run("CREATE MATERIALIZED VIEW of_old AS TABLE s.t_old");
+        run("CREATE MATERIALIZED VIEW of_new AS TABLE s.t");
+        catalog = catalog.apply(new CatalogChange.ChangeRole(
+                new RoleChange.SetPrivileges(EVERYONE, List.of(identityOf(10)), List.of(Privilege.SELECT), true)));
+        assertThat(granted()).isEmpty();
+        run("GRANT SELECT ON s.t_old TO PUBLIC");
+
+        if (hasLedger) {
+            upgrade(ledger, published(10, "public", "t", "k"), published(11, "public", "t_old", "k"));
+        } else {
+            restore(old, fresh);
+        }
+
+        assertThat(readBy("of_old")).isEqualTo(hasLedger ? "t" : "t_old");
+        assertThat(readBy("of_new")).isEqualTo(hasLedger ? "t_old" : "t");
+        assertThat(granted()).containsExactly(readBy("of_old"));
+    }
+
+    @Test
+    void aTableThatComesLaterDoesNotGetAnIdentityThatAnotherHasBorrowed() {
+        Layout.Table fresh = published(11, "public", "t", "k");
+        Ledger ledger = earlier(as(fresh, "t", 10, 1));
+        run("GRANT SELECT ON s.t TO PUBLIC");
+
+        upgrade(ledger, fresh, published(10, "public", "t_old", "k"));
+
+        assertThat(granted()).containsExactly("t");
+    }
+
+    @Test
+    void columnsWithOneIdentityKeepTheirViews() {
+        Layout.Table table = published(10, "public", "t", "x_old", "x");
+        Ledger ledger = earlier(as(table, "t", 10, 1, 1));
+        run("CREATE MATERIALIZED VIEW v AS SELECT x FROM s.t");
+
+        upgrade(ledger, table);
+
+        assertThat(catalog.view("v").orElseThrow().plan())
+                .isEqualTo(((CatalogChange.CreateView) changesOf("CREATE MATERIALIZED VIEW w AS SELECT x FROM s.t")
+                                .getFirst())
+                        .view()
+                        .plan());
+    }
+
+    /** The backup's tables had the oids 10 and 30. */
+    @ParameterizedTest
+    @CsvSource({
+        "10, acme, 30, orders",
+        "20, cord, 30, fails",
+        "60, cord, 30, fails",
+        "60, public, 30, fails",
+        "60, cord, 70, fails",
+        "60, public, 70, orders",
+    })
+    void aNameOfAnUnknownSchemaPassesOnlyToATableThatIsRecognized(long oid, String schema, long ofOther, String read) {
+        earlier(
+                as(published(10, "acme", "orders", "k"), "orders", 10, 1),
+                as(published(30, "public", "other", "k"), "other", 30, 1));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.orders");
+        run("GRANT SELECT ON s.orders TO PUBLIC");
+
+        restore(published(oid, schema, "orders", "k"), published(ofOther, "public", "other", "k"));
+
+        assertThat(readBy("v")).isEqualTo(read);
+        assertThat(granted()).hasSize(read.equals("fails") ? 0 : 1);
+    }
+
+    @Test
+    void aTableOfTheFirstReleaseIsRecognized() {
+        long idOfOid10 = 6_125_363_024_377_860_827L;
+        catalog = catalog.apply(new CatalogChange.CreateTable(
+                new TableDef(idOfOid10, "s", "orders", List.of(ColumnDef.of("k", SqlType.INT4)), List.of(0))));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.orders");
+
+        restore(published(10, "acme", "orders", "k"));
+
+        assertThat(readBy("v")).isEqualTo("orders");
+    }
+
+    @Test
+    void aNameThatNoViewUsesPassesWithoutItsGrants() {
+        earlier(as(published(10, "acme", "orders", "k"), "orders", 10, 1));
+        run("GRANT SELECT ON s.orders TO PUBLIC");
+
+        restore(published(60, "cord", "orders", "k"));
+
+        assertThat(catalog.table("s", "orders")).isPresent();
+        assertThat(granted()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"acme, orders", "cord, fails", "public, fails"})
+    void aBackupKnowsTheSchemaOfATableThatWasAlreadyGone(String schema, String read) {
+        restore(published(10, "acme", "orders", "k"));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.orders");
+        restore();
+
+        restore(published(60, schema, "orders", "k"));
+
+        assertThat(readBy("v")).isEqualTo(read);
+    }
+
+    private static Layout.Table published(long oid, String schema, String name, String... columnNames) {
+        List<Layout.Column> columns = IntStream.range(0, columnNames.length)
+                .mapToObj(i -> new Layout.Column(columnNames[i], i + 1, SqlType.INT4, 23, "", List.of(), null, null))
+                .toList();
+        return new Layout.Table(
+                oid,
+                schema,
+                name,
+                "",
+                false,
+                columns.size(),
+                0,
+                columns,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                null);
+    }
+
+    /** As release 0.2.0 defined it, with the identity that it gave to an oid. */
+    private static Followed as(Layout.Table table, String name, long oid, long... columnIds) {
+        List<ColumnDef> columns = table.columns().stream()
+                .map(column -> ColumnDef.of(column.name(), column.type()))
+                .toList();
+        List<Long> ids = Arrays.stream(columnIds).boxed().toList();
+        return new Followed(
+                table,
+                new TableDef(Schema.newId(), "s", name, columns, List.of())
+                        .with(new Upstream(
+                                identityOf(oid), ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null)),
+                null);
+    }
+
+    private static long identityOf(long oid) {
+        return Schema.identityOf(SOURCE, 0, oid);
+    }
+
+    private Ledger earlier(Followed... tables) {
+        Ledger ledger = new Ledger(1, "", List.of(tables), null, null, null, null);
+        catalog = catalog.apply(new CatalogChange.FollowTables(1, 1, ledger.definitions(), List.of()));
+        return ledger;
+    }
+
+    private void upgrade(Ledger ledger, Layout.Table... tables) {
+        follow(Schema.byIdentity(SOURCE, ledger, TableNames.of(ledger, catalog, "s")), layoutOf(tables));
+    }
+
+    private void restore(Layout.Table... tables) {
+        Layout layout = layoutOf(tables);
+        follow(Schema.byName(SOURCE, catalog.tablesOf("s"), TableNames.of(catalog, SOURCE, layout), layout), layout);
+    }
+
+    private static Layout layoutOf(Layout.Table... tables) {
+        return new Layout("", List.of(tables));
+    }
+
+    private void follow(Schema schema, Layout layout) {
+        List<TableDef> tables = schema.follow(layout, 0, _ -> Optional.empty()).stream()
+                .map(Followed::table)
+                .toList();
+        List<CatalogChange.Replanned> views = Replanner.replan(catalog.withTables("s", tables), "s", Schema::newId);
+        catalog = catalog.apply(new CatalogChange.FollowTables(1, catalog.version(), tables, views));
+        catalog = catalog.apply(new CatalogChange.SwitchViews(
+                catalog.version(),
+                catalog.replacements().drafts().stream().collect(Collectors.toMap(ViewDef::id, _ -> Frontier.EMPTY))));
+    }
+
+    private String readBy(String view) {
+        return catalog.view(view).orElseThrow().plan().find(Plan.TableScan.class).stream()
+                .map(scan -> scan.table().name())
+                .findFirst()
+                .orElse("fails");
+    }
+
+    private List<String> granted() {
+        return catalog.tables().stream()
+                .filter(table -> catalog.roles().allows(EVERYONE, Privilege.SELECT, catalog.relationOf(table.id())))
+                .map(TableDef::name)
+                .toList();
+    }
+
+    private void run(String statement) {
+        catalog = catalog.apply(changesOf(statement));
+    }
+
+    private List<CatalogChange> changesOf(String statement) {
+        Environment environment = new Environment(catalog, SystemObjects.NONE, Schema::newId);
+        return ((Bound.Define) Sql.bind(Sql.parse(statement).getFirst(), environment, List.of())
+                        .statement())
+                .changes();
+    }
+}
