@@ -8,6 +8,7 @@ import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,8 +47,8 @@ public interface Env extends Executor {
     /** Microseconds since 1970 on the machine's clock, which may jump either way. */
     long wallMicros();
 
-    /** Microseconds that the machine has been suspended, which {@link #nanoTime} leaves out. Only differences mean anything. Ask rarely. */
-    long sleptMicros();
+    /** The machine's uptime, unless it can't be read just now. It counts a suspension, which {@link #nanoTime} leaves out. Ask rarely. */
+    Optional<Uptime> uptime();
 
     /** This loop's random numbers. They are not fit for secrets. */
     RandomGenerator random();

@@ -1,5 +1,6 @@
 package io.freshet.runtime;
 
+import java.util.Optional;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
@@ -49,8 +50,8 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
-    public long sleptMicros() {
-        return loop.sleptMicros();
+    public Optional<Uptime> uptime() {
+        return loop.uptime();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.freshet.sim;
 
+import io.freshet.runtime.Uptime;
+import java.util.Optional;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -67,8 +69,8 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
-    public long sleptMicros() {
-        return process.node.sleptMicros();
+    public Optional<Uptime> uptime() {
+        return Optional.of(process.node.uptime());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.freshet.sim;
 
+import io.freshet.runtime.Uptime;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
@@ -33,6 +34,7 @@ public final class SimNode {
     private boolean powered = true;
     private long clockErrorMicros;
     private long sleptMicros;
+    private int boots;
     private long longestOffloadNanos = 1_000_000;
 
     SimNode(Simulation simulation, String name, SplittableRandom random) {
@@ -108,6 +110,7 @@ public final class SimNode {
     /** Ends the process without closing its links, and drops or tears what the disk had not synced. */
     public void losePower() {
         powered = false;
+        boots++;
         kill();
         disk.losePower();
     }
@@ -187,8 +190,8 @@ public final class SimNode {
         return START_MICROS + simulation.scheduler().now() / 1000 + clockErrorMicros;
     }
 
-    long sleptMicros() {
-        return sleptMicros;
+    Uptime uptime() {
+        return new Uptime(name + "/" + boots, simulation.scheduler().now() / 1000 + sleptMicros);
     }
 
     long drawHalfOffloadNanos() {

@@ -9,19 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The time that moments are given. A view's time never goes back, and a wild clock looks like one that has been put right. So
- * time keeps the pace of the monotonic clock, and is only steered toward the wall clocks: it never gets further ahead than
- * they have been wrong for. While no view reads it, it is simply set.
+ * time keeps the pace of the monotonic clock, and follows a leap of the voters' clocks only as far as most machines' clocks
+ * bear it out, and only once it has lasted. While no view reads it, it may also be set back.
  */
 public final class MomentClock {
     /** Anything less is a clock being adjusted. */
     static final long LEAP_MICROS = 2_000_000;
 
-    /** A leap forward is ignored for this long. */
+    /** A leap forward is ignored for at least this long. */
     private static final long DOUBT_MICROS = 30_000_000;
 
-    private static final long NO_DOUBT = Long.MAX_VALUE;
+    /** To believe a wild clock costs as long as its leap is big, so each hour of a leap is doubted for 10 s. */
+    private static final int LEAP_PER_DOUBT = 360;
+
     private static final int SLOWEST_PACE = 10;
     private static final String WAY_OUT = " To set it at once, drop every view that uses now() and create them again";
+
+    /** The clocks have been at least this far ahead, ever since that tick. */
+    private record Doubt(long leapMicros, long sinceTick) {}
 
     private final VoterClocks clocks;
     private final LongSupplier tickMicros;
@@ -30,10 +35,13 @@ public final class MomentClock {
     private long timeMicros;
     private long readAtTick;
     private long sleptMicros;
-    private long doubtedSince = NO_DOUBT;
+    private @Nullable Doubt doubt;
 
-    /** The wall clocks less the time, at the last reading. */
+    /** The voters' clocks less the time, at the last reading. */
     private long gapMicros;
+
+    /** Whether the machines' clocks were then with the time, and not with the voters'. */
+    private boolean isDisputed;
 
     private boolean isSet;
 
@@ -62,21 +70,24 @@ public final class MomentClock {
     /** Time is read at the moment's instant, so it orders moments as their positions do. */
     OptionalLong read() {
         OptionalLong median = clocks.medianMicros();
-        if (median.isEmpty()) {
-            return median;
+        if (median.isEmpty() || !clocks.measureOutage(log)) {
+            return OptionalLong.empty();
         }
         long wall = median.getAsLong();
         long tick = tickMicros();
         long elapsed = Math.max(tick - readAtTick, 0);
-        readAtTick = tick;
-        // The log is further if a view was created just before the time would have been set back.
-        timeMicros = isSet ? Math.max(steer(wall, elapsed), log.timeMicros()) : wall;
-        isSet = true;
-        gapMicros = wall - timeMicros;
-        if (isOff() && !isInDoubt() && !isRead.getAsBoolean()) {
-            timeMicros = wall;
-            gapMicros = 0;
+        if (!isSet) {
+            OptionalLong first = clocks.machines().bearOut(0, wall);
+            if (first.isEmpty()) {
+                return first;
+            }
+            timeMicros = first.getAsLong();
+            elapsed = 0;
+            isSet = true;
         }
+        readAtTick = tick;
+        advance(wall, elapsed);
+        gapMicros = wall - timeMicros;
         return OptionalLong.of(timeMicros);
     }
 
@@ -91,28 +102,56 @@ public final class MomentClock {
         if (!isOff()) {
             return null;
         }
-        Instant time = Instant.ofEpochSecond(timeMicros / 1_000_000);
-        return gapMicros < 0
-                ? Watch.CLOCKS + ", which have been set back. now() is at " + time
-                        + ", and goes on at a tenth of its pace until they reach it." + WAY_OUT
-                : Watch.CLOCKS + ", which have leapt forward. now() is at " + time + ", and after "
-                        + DOUBT_MICROS / 1_000_000
-                        + " s goes on at twice its pace until it reaches them." + WAY_OUT;
-    }
-
-    private long steer(long wall, long elapsed) {
-        long expected = timeMicros + elapsed;
-        if (wall - expected > LEAP_MICROS) {
-            // The monotonic clock stands still while a machine sleeps.
-            long slept = Math.clamp(clocks.sleptMicros() - sleptMicros, 0, wall - expected);
-            sleptMicros += slept;
-            expected += slept;
+        String time = ". now() is at " + Instant.ofEpochSecond(timeMicros / 1_000_000);
+        if (isDisputed) {
+            return Watch.CLOCKS + ", which most of the cluster's machines disagree with" + time + ", and keeps its pace";
         }
-        doubtedSince = wall - expected > LEAP_MICROS ? Math.min(doubtedSince, readAtTick) : NO_DOUBT;
-        return isInDoubt() ? expected : Math.clamp(wall, timeMicros + elapsed / SLOWEST_PACE, expected + elapsed);
+        return gapMicros < 0
+                ? Watch.CLOCKS + ", which have been set back" + time
+                        + ", and goes on at a tenth of its pace until they reach it." + WAY_OUT
+                : Watch.CLOCKS + ", which have leapt forward" + time + ", and follows once the leap has lasted "
+                        + doubtMicros(gapMicros) / 1_000_000 + " s." + WAY_OUT;
     }
 
-    private boolean isInDoubt() {
-        return doubtedSince != NO_DOUBT && readAtTick - doubtedSince <= DOUBT_MICROS;
+    private void advance(long wall, long elapsed) {
+        long expected = timeMicros + elapsed;
+        expected += sleepWithin(wall - expected);
+        long target = Math.abs(wall - expected) <= LEAP_MICROS
+                ? wall
+                : clocks.machines().bearOut(expected, wall).orElse(expected);
+        long leap = target - expected;
+        isDisputed = Math.abs(leap) <= LEAP_MICROS;
+        long next;
+        if (leap > LEAP_MICROS) {
+            next = expected + lastingPartOf(leap);
+        } else {
+            doubt = null;
+            next = Math.clamp(target, timeMicros + Math.min(elapsed, LEAP_MICROS) / SLOWEST_PACE, expected + elapsed);
+        }
+        // The log is further if a view was created just before the time would have been set back.
+        timeMicros = Math.max(next, log.timeMicros());
+        if (timeMicros - target > LEAP_MICROS && !isRead.getAsBoolean()) {
+            timeMicros = target;
+        }
+    }
+
+    /** How much of this gap is the machine's sleep, during which the monotonic clock stands still. */
+    private long sleepWithin(long gap) {
+        long slept = gap > LEAP_MICROS ? Math.clamp(clocks.sleptMicros() - sleptMicros, 0, gap) : 0;
+        sleptMicros += slept;
+        return slept;
+    }
+
+    private long lastingPartOf(long leap) {
+        Doubt held = doubt == null
+                ? new Doubt(leap, readAtTick)
+                : new Doubt(Math.min(doubt.leapMicros(), leap), doubt.sinceTick());
+        boolean hasLasted = readAtTick - held.sinceTick() > doubtMicros(held.leapMicros());
+        doubt = hasLasted ? null : held;
+        return hasLasted ? held.leapMicros() : 0;
+    }
+
+    private long doubtMicros(long leap) {
+        return isRead.getAsBoolean() ? Math.max(DOUBT_MICROS, leap / LEAP_PER_DOUBT) : DOUBT_MICROS;
     }
 }

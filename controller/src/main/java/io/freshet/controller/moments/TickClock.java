@@ -1,6 +1,7 @@
 package io.freshet.controller.moments;
 
 import io.freshet.runtime.Env;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One voter's copy of the controller's monotonic clock, which lag is measured on. Whatever it hears of that clock is
@@ -13,6 +14,9 @@ public final class TickClock {
     private long offsetMicros;
 
     private boolean set;
+
+    /** The same offset, by what some voter noted before it restarted. */
+    private @Nullable Long recalledOffsetMicros;
 
     TickClock(Env env) {
         this.env = env;
@@ -32,6 +36,17 @@ public final class TickClock {
     void set(long tickMicros) {
         passed(tickMicros);
         set = true;
+    }
+
+    /** By some machine's uptime, the clock would show this had it been kept going. An old note gives too little. */
+    void recall(long tickMicros) {
+        long offset = tickMicros - env.nanoTime() / 1000;
+        recalledOffsetMicros = recalledOffsetMicros == null ? offset : Math.max(recalledOffsetMicros, offset);
+    }
+
+    @Nullable
+    Long recalledMicros() {
+        return recalledOffsetMicros == null ? null : Long.valueOf(recalledOffsetMicros + env.nanoTime() / 1000);
     }
 
     /** Whether it is known to show the present time, rather than only to be past the logged moments. */

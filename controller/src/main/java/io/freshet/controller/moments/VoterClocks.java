@@ -17,25 +17,34 @@ import org.jspecify.annotations.Nullable;
  * throw it into the future for good. The voters also keep each other's {@link TickClock}s.
  */
 public final class VoterClocks {
-    private static final Protocol<Ask, Reading> PROTOCOL = Protocol.of("controller/clock", 2, Ask.class, Reading.class);
+    private static final Protocol<Ask, Reading> PROTOCOL = Protocol.of("controller/clock", 3, Ask.class, Reading.class);
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration RETRY = Duration.ofMillis(100);
 
+    /** How long after a reboot the voters wait for the clocks of other nodes. */
+    private static final Duration WITNESS_PATIENCE = Duration.ofSeconds(5);
+
     private record Ask() {}
 
-    private record Reading(long wallMicros, @Nullable Long tickMicros) {}
+    private record Reading(long wallMicros, @Nullable Long tickMicros, @Nullable Long recalledTickMicros) {}
 
     private final Env env;
     private final TickClock ticks;
+    private final MachineClocks machines;
     private final List<Peer> peers = new ArrayList<>();
+    private final long startedNanos;
+    private long sleptMicros;
 
     public VoterClocks(Env env) {
         this.env = env;
         this.ticks = new TickClock(env);
+        this.machines = new MachineClocks(env);
+        this.startedNanos = env.nanoTime();
+        TickNote.keep(env, ticks);
         Calls.serve(
                 env.network(),
                 PROTOCOL,
-                (_, reply) -> reply.accept(new Reading(env.wallMicros(), ticks.isSet() ? ticks.micros() : null)));
+                (_, reply) -> reply.accept(new Reading(env.wallMicros(), ticks.isSet() ? ticks.micros() : null, ticks.recalledMicros())));
         for (String voter : env.config().names(Role.CONTROLLER)) {
             if (!voter.equals(env.self().name())) {
                 Peer peer = new Peer(new CallClient<>(env, voter, PROTOCOL));
@@ -49,22 +58,48 @@ public final class VoterClocks {
         return ticks;
     }
 
-    /**
-     * The monotonic clock, for a leader. If no voter has kept it going, as when all have restarted, only the wall
-     * clocks can tell how long ago the last moment was.
-     */
+    MachineClocks machines() {
+        return machines;
+    }
+
+    /** The monotonic clock, for a leader. */
     public long leadersTickMicros(MomentLog log) {
+        measureOutage(log);
+        return ticks.micros();
+    }
+
+    /** Sets the monotonic clock if no voter has kept it going, as when all have restarted, and returns whether it is set. */
+    boolean measureOutage(MomentLog log) {
         if (!ticks.isSet()) {
             medianMicros()
-                    .ifPresent(now ->
-                            ticks.set(log.latestTickMicros() + (log.lastSeq() == 0 ? 0 : now - log.timeMicros())));
+                    .ifPresent(wall ->
+                            outageMicros(log, wall).ifPresent(outage -> ticks.set(log.latestTickMicros() + outage)));
         }
-        return ticks.micros();
+        return ticks.isSet();
+    }
+
+    /** How long ago the last moment was. The voters' clocks tell, if an uptime bears them out, or else other machines' clocks. */
+    private OptionalLong outageMicros(MomentLog log, long wall) {
+        long claimed = log.lastSeq() == 0 ? 0 : wall - log.timeMicros();
+        if (claimed <= MomentClock.LEAP_MICROS) {
+            return OptionalLong.of(claimed);
+        }
+        Long recalled = ticks.recalledMicros();
+        if (recalled != null) {
+            long measured = recalled - log.latestTickMicros();
+            return OptionalLong.of(claimed - measured > MomentClock.LEAP_MICROS ? measured : claimed);
+        }
+        OptionalLong witnessed = machines.bearOut(log.timeMicros(), wall);
+        boolean isTooEarly = !machines.isWellWitnessed() && env.nanoTime() - startedNanos < WITNESS_PATIENCE.toNanos();
+        return witnessed.isEmpty() || isTooEarly
+                ? OptionalLong.empty()
+                : OptionalLong.of(witnessed.getAsLong() - log.timeMicros());
     }
 
     /** How long this voter's machine has slept, since some time that doesn't change. */
     long sleptMicros() {
-        return env.sleptMicros();
+        env.uptime().ifPresent(uptime -> sleptMicros = uptime.micros() - env.nanoTime() / 1000);
+        return sleptMicros;
     }
 
     /** The time now, once a majority of the clocks has been read. Of two middle readings it is the earlier. */
@@ -96,6 +131,9 @@ public final class VoterClocks {
                     offsetMicros = reading.wallMicros() - env.nanoTime() / 1000;
                     if (reading.tickMicros() != null) {
                         ticks.set(reading.tickMicros());
+                    }
+                    if (reading.recalledTickMicros() != null) {
+                        ticks.recall(reading.recalledTickMicros());
                     }
                     env.schedule(PERIOD, this::ask);
                 } else {

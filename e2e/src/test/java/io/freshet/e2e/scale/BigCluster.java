@@ -1,5 +1,6 @@
 package io.freshet.e2e.scale;
 
+import io.freshet.runtime.admin.WallClock;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Check;
@@ -126,6 +127,7 @@ final class BigCluster {
 
     private Object startNode(Env env) {
         Grapevine.join(env);
+        WallClock.serve(env);
         return switch (env.self().role()) {
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);

@@ -11,11 +11,14 @@ import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The time of views, when all the controller's voters share a clock that leaps. */
+/** The time of views, when clocks leap. Each node has a machine of its own. */
 class ClockSimulationTest {
     private static final String OVERDUE =
             "CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads WHERE due < now()";
@@ -25,6 +28,8 @@ class ClockSimulationTest {
     private final SqlGateways sql = new SqlGateways(scenario);
     private final List<SimNode> voters =
             sim.config().names(Role.CONTROLLER).stream().map(sim::node).toList();
+    private final List<SimNode> everyNode =
+            sim.config().nodes().stream().map(node -> sim.node(node.name())).toList();
 
     @BeforeEach
     void define() {
@@ -38,21 +43,27 @@ class ClockSimulationTest {
 
     @Test
     void aBriefLeapLeavesTimeAlone() {
-        leap(ofDays(1), ofSeconds(3));
-        leap(ofDays(-1), ofSeconds(3));
+        leap(everyNode, ofDays(1), ofSeconds(3));
+        leap(everyNode, ofDays(-1), ofSeconds(3));
 
         assertThat(overdue()).isEqualTo("0");
         assertThat(waitingFor("overdue")).isNull();
     }
 
     @Test
-    void aLongLeapTakesTimeNoFurtherAheadThanItLasts() {
-        leap(ofDays(1), ofSeconds(40));
+    void aBigLeapIsDoubtedForLonger() {
+        leap(everyNode, ofDays(1), ofSeconds(40));
         assertThat(overdue()).isEqualTo("0");
         assertThat(waitingFor("overdue")).contains("leapt forward");
         assertThat(waitingFor("loads")).isNull();
 
-        leap(ofDays(-1), ofSeconds(3));
+        leap(everyNode, ofDays(-1), ofSeconds(3));
+        assertTimeIsRight();
+    }
+
+    @Test
+    void timeSlowsDownUntilClocksThatWereSetBackReachIt() {
+        leap(everyNode, ofSeconds(-10), ofSeconds(3));
         assertThat(waitingFor("overdue")).contains("set back");
         long before = time();
         sim.runFor(ofSeconds(1));
@@ -62,15 +73,36 @@ class ClockSimulationTest {
         assertTimeIsRight();
     }
 
-    @Test
-    void aLeapThatStaysIsCaughtUpWith() {
-        leap(ofSeconds(8), ofSeconds(40));
+    @ParameterizedTest
+    @ValueSource(ints = {8, 3 * 3600})
+    void aLeapThatStaysIsCaughtUpWith(int seconds) {
+        leap(everyNode, ofSeconds(seconds), ofSeconds(40));
         assertTimeIsRight();
     }
 
     @Test
+    void aLeapIsFollowedOnlyAsFarAsItHasLasted() {
+        leap(everyNode, ofSeconds(8), ofSeconds(25));
+        leap(everyNode, ofHours(1), ofSeconds(10));
+        assertThat(overdue()).isEqualTo("0");
+
+        leap(everyNode, ofHours(-1), ofSeconds(3));
+        assertTimeIsRight();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void theOtherMachinesOutvoteTheVotersClocks(int hours) {
+        leap(voters, ofHours(hours), ofSeconds(40));
+
+        long time = time();
+        assertThat(trueTime() - time).isBetween(0L, 500_000L);
+        assertThat(waitingFor("overdue")).contains("most of the cluster's machines disagree");
+    }
+
+    @Test
     void timeIsRightAtOnceAfterTheMachineHasSlept() {
-        voters.forEach(voter -> voter.wakeAfter(ofHours(1)));
+        everyNode.forEach(node -> node.wakeAfter(ofHours(1)));
         sim.runFor(ofSeconds(3));
 
         assertThat(overdue()).isEqualTo("1");
@@ -79,15 +111,45 @@ class ClockSimulationTest {
 
     @Test
     void timeIsRightAtOnceAfterTheControllerWasDownForAnHour() {
-        startLater(ofHours(1));
+        voters.forEach(SimNode::kill);
+        everyNode.forEach(node -> node.wakeAfter(ofHours(1)));
+        voters.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
 
         assertThat(overdue()).isEqualTo("1");
+        assertTimeIsRight();
+    }
+
+    @Test
+    void timeIsRightAtOnceAfterTheControllerHadNoPowerForAnHour() {
+        restartVoters(SimNode::losePower, everyNode, ofHours(1));
+
+        assertThat(overdue()).isEqualTo("1");
+        assertTimeIsRight();
+    }
+
+    @Test
+    void uptimeTellsAStartOnWildClocksFromAnOutage() {
+        sim.runFor(ofSeconds(2));
+        restartVoters(SimNode::kill, everyNode, ofDays(1));
+        assertThat(overdue()).isEqualTo("0");
+
+        leap(everyNode, ofDays(-1), ofSeconds(3));
+        assertTimeIsRight();
+    }
+
+    @Test
+    void otherMachinesTellARebootOnWildClocksFromAnOutage() {
+        restartVoters(SimNode::losePower, voters, ofDays(1));
+        assertThat(overdue()).isEqualTo("0");
+
+        leap(voters, ofDays(-1), ofSeconds(3));
+        assertTimeIsRight();
     }
 
     @Test
     void timeThatStartedOnAWildClockIsSetRightOnceNoViewReadsIt() {
-        startLater(ofDays(1));
-        leap(ofDays(-1), ofSeconds(3));
+        throwTimeADayAhead();
         assertThat(overdue()).isEqualTo("1");
         assertThat(waitingFor("overdue")).contains("drop every view that uses now()");
 
@@ -100,8 +162,7 @@ class ClockSimulationTest {
 
     @Test
     void aViewThatStopsUsingTimeAndStartsAgainDoesNotGoBack() {
-        startLater(ofDays(1));
-        leap(ofDays(-1), ofSeconds(3));
+        throwTimeADayAhead();
         long before = time();
 
         sql.run("CREATE OR REPLACE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads");
@@ -111,21 +172,30 @@ class ClockSimulationTest {
         assertThat(time()).isGreaterThan(before);
     }
 
-    private void startLater(Duration by) {
-        voters.forEach(SimNode::kill);
-        voters.forEach(voter -> voter.jumpClock(by));
+    private void throwTimeADayAhead() {
+        restartVoters(SimNode::losePower, everyNode, ofDays(1));
+        leap(everyNode, ofDays(-1), ofSeconds(3));
+    }
+
+    private void restartVoters(Consumer<SimNode> stop, List<SimNode> leaping, Duration by) {
+        voters.forEach(stop);
+        leaping.forEach(node -> node.jumpClock(by));
         voters.forEach(SimNode::restart);
         sim.runFor(ofSeconds(3));
     }
 
-    private void leap(Duration by, Duration thenRunFor) {
-        voters.forEach(voter -> voter.jumpClock(by));
+    private void leap(List<SimNode> nodes, Duration by, Duration thenRunFor) {
+        nodes.forEach(node -> node.jumpClock(by));
         sim.runFor(thenRunFor);
+    }
+
+    private long trueTime() {
+        return scenario.envOf("worker-1").wallMicros();
     }
 
     private void assertTimeIsRight() {
         long time = time();
-        assertThat(scenario.envOf(voters.getFirst().name()).wallMicros() - time).isBetween(0L, 500_000L);
+        assertThat(trueTime() - time).isBetween(0L, 500_000L);
         assertThat(waitingFor("overdue")).isNull();
     }
 

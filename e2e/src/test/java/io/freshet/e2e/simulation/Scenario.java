@@ -2,6 +2,7 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.admin.WallClock;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Frontier;
@@ -134,6 +135,7 @@ final class Scenario {
     Node startNode(Env env) {
         envs.put(env.self().name(), env);
         Grapevine.join(env);
+        WallClock.serve(env);
         return switch (env.self().role()) {
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);

@@ -1,5 +1,7 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.Uptime;
+import java.util.Optional;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
@@ -106,8 +108,8 @@ public final class NettyEnv implements Env {
     }
 
     @Override
-    public long sleptMicros() {
-        return Uptime.sleptMicros();
+    public Optional<Uptime> uptime() {
+        return KernelUptime.read();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.freshet.runtime.real;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.AdminService;
@@ -79,6 +80,7 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         door.execute(() -> Grapevine.join(door));
+        door.execute(() -> WallClock.serve(door));
         main.execute(() -> admin.setNode(program.apply(main)));
         return process;
     }
