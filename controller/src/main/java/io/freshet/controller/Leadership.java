@@ -142,6 +142,7 @@ final class Leadership {
                 ticksWaited = 0;
             }
         });
+        declareViews();
         // The last leader may have created views and been lost before it had a moment for them.
         awaitBirth(state.catalog().runningViews(), () -> {});
     }
@@ -291,7 +292,7 @@ final class Leadership {
                 .sum();
     }
 
-    private void reconcile(Duration elapsed) {
+    private void declareViews() {
         if (declaredVersion != state.catalog().version()) {
             declaredVersion = state.catalog().version();
             stores.declare(
@@ -299,6 +300,10 @@ final class Leadership {
                     state.catalog().runningViews().stream().map(ViewRef::of).toList(),
                     state.catalog().replacements().closed());
         }
+    }
+
+    private void reconcile(Duration elapsed) {
+        declareViews();
         if (!workers.allCalled()) {
             return;
         }

@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import java.util.Optional;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -33,5 +34,13 @@ record ShardsPast(ControllerState state) implements StoreAdmin.Past {
                 .filter(Objects::nonNull)
                 .map(Moment::frontier)
                 .toList();
+    }
+
+    @Override
+    public Optional<Frontier> latestOf(long view) {
+        return state.catalog()
+                .view(view)
+                .map(definition -> state.moments().latest(definition.sources()))
+                .map(Moment::frontier);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.store;
 
+import java.util.Optional;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
@@ -66,6 +67,11 @@ public final class StoreAdmin {
         /** The frontier of the last moment of each set of sources that a view reads. */
         default List<Frontier> latest() {
             return List.of();
+        }
+
+        /** The frontier of the last moment of this view's sources, if there is one. */
+        default Optional<Frontier> latestOf(long view) {
+            return Optional.empty();
         }
     }
 
@@ -168,7 +174,7 @@ public final class StoreAdmin {
             }
             closed.put(shard, mapped);
         }
-        map.to().forEach(heir -> client(heir).propose(new Command.Inherit(map.version(), legacyOf(heir, closed))));
+        map.to().forEach(heir -> client(heir).inherit(closed));
     }
 
     private Legacy legacyOf(int heir, Map<Integer, Administration.Mapped> closed) {
@@ -183,7 +189,7 @@ public final class StoreAdmin {
             // An old home that was restored from a backup may have shown more than it remembers.
             views.stream()
                     .filter(view -> bequeathed.test(view.name()))
-                    .forEach(view -> departures.add(new Legacy.Departure(view, mapped.floor(), null)));
+                    .forEach(view -> departures.add(new Legacy.Departure(view, mapped.floor(), past.latestOf(view.id()).orElse(null))));
             mapped.legacy().tombstones().forEach((name, marks) -> {
                 if (bequeathed.test(name)) {
                     tombstones.put(name, marks);
@@ -226,10 +232,10 @@ public final class StoreAdmin {
         public void onMessage(Administration.Notice notice) {
             switch (notice) {
                 case Administration.AwaitingReopen(List<String> marks) ->
-                    answer(seq -> new Command.Reopen(marks, seq, droppedSince(-1)));
+                    answerForViews(seq -> new Command.Reopen(marks, seq, droppedSince(-1), reached()));
                 case Administration.InDoubt(Command.Doubt doubt) ->
-                    answer(seq ->
-                            new Command.Vouch(doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion())));
+                    answerForViews(seq ->
+                            new Command.Vouch(doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion()), reached()));
                 case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
                 case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
                 case Administration.Mapped latest -> {
@@ -239,14 +245,40 @@ public final class StoreAdmin {
             }
         }
 
-        private void answer(LongFunction<Command> givenLastSeq) {
+        /** Only a leader that is confirmed knows the last moments, which bound what the old homes may have forgotten. */
+        void inherit(Map<Integer, Administration.Mapped> closed) {
+            long version = map.version();
+            confirm(_ -> {
+                if (map.version() == version) {
+                    propose(new Command.Inherit(version, legacyOf(shard, closed)));
+                }
+            });
+        }
+
+        /** The shard must have the views that the answer speaks of. */
+        private void answerForViews(LongFunction<Command> givenLastSeq) {
+            confirm(seq -> {
+                sendCatalog();
+                propose(givenLastSeq.apply(seq));
+            });
+        }
+
+        private void confirm(LongConsumer lastSeq) {
             long asked = sessions;
             moments.confirmLastSeq(seq -> {
                 // A later session might be with a shard that was restored again, after this moment.
                 if (sessions == asked) {
-                    propose(givenLastSeq.apply(seq));
+                    lastSeq.accept(seq);
                 }
             });
+        }
+
+        private Map<Long, Frontier> reached() {
+            Map<Long, Frontier> reached = new TreeMap<>();
+            views.stream()
+                    .filter(view -> map.isKeptBy(shard, view.name()))
+                    .forEach(view -> past.latestOf(view.id()).ifPresent(last -> reached.put(view.id(), last)));
+            return reached;
         }
 
         private SortedMap<String, Tombstones> droppedSince(long version) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
@@ -277,6 +278,55 @@ class ForgettingSimulationTest {
         String resume = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '" + frontier + "'; FETCH 1 FROM c";
         assertThat(client().run(resume.formatted("remade")).state()).isEqualTo("72000");
         assertThat(client().run(resume.formatted("total")).state()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aViewThatIsRemadeBeforeItsShardHasCaughtUpCannotBeResumed(boolean losesTwoDisks) {
+        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT min(id) FROM a.ids");
+        sql.run("SELECT * FROM remade");
+        sim.network().cut((from, to) -> from.startsWith("store") && to.startsWith("controller"));
+        sim.runFor(ofSeconds(1));
+        List<SimDisk.Copy> old = copies(stores);
+        insert(1);
+        String frontier = sql.run("SELECT * FROM remade; SHOW freshet.frontier");
+        workers().forEach(SimNode::pause);
+        putBack(stores, old);
+        if (losesTwoDisks) {
+            for (SimNode store : stores.subList(0, 2)) {
+                store.kill();
+                store.disk().wipe();
+                store.restart();
+            }
+        }
+        sim.network().heal();
+        sim.runFor(ofSeconds(5));
+        sql.run("DROP MATERIALIZED VIEW remade");
+        sim.runFor(ofSeconds(1));
+        workers().forEach(SimNode::resume);
+        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT max(id) FROM a.ids");
+
+        assertThat(sql.run("SELECT * FROM remade; SHOW freshet.frontier")).isEqualTo(frontier);
+        String resume = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '" + frontier + "'; FETCH 1 FROM c";
+        assertThat(client().run(resume.formatted("remade")).state()).isEqualTo("72000");
+        assertThat(client().run(resume.formatted("total")).state()).isNull();
+    }
+
+    @Test
+    void aViewThatMovesAfterItsShardRestartedIsShownThoughNothingCanMoveItOn() {
+        source.forEach(SimNode::kill);
+        sim.runFor(ofSeconds(1));
+        putBack(stores, copies(stores));
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
+
+        Operator operator = new Operator(scenario);
+        operator.join(Role.STORE);
+        sim.runUntil(operator::isDone, ofSeconds(60));
+        operator.change(Membership.Change.draining(sim.config().storeVoters(1)));
+        sim.runUntil(operator::isDone, ofSeconds(60));
+        sim.config().names(Role.GATEWAY).forEach(gateway -> sim.node(gateway).restart());
+
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
     }
 
     /** Asks a gateway that has no copy of the view. */

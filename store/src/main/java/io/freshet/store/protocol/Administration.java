@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that declare a shard's views and ask where they stand. */
 public final class Administration {
     /** The controller sends commands, and the leader says where the shard stands. */
-    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 4, Order.class, Notice.class);
+    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 5, Order.class, Notice.class);
 
     public static final Protocol<Describe, Description> DESCRIBE =
             Protocol.of("store.describe", 1, Describe.class, Description.class);

@@ -1,5 +1,6 @@
 package io.freshet.store.protocol;
 
+import java.util.Map;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -127,12 +128,13 @@ public sealed interface Command {
      * @param marks the restores that this accounts for
      * @param lastSeq nothing later than this moment can have been published before them
      * @param tombstones as far as any dropped view can have been published, by its name; null before format 4
+     * @param reached as far as each of the shard's views can have been published, by its id; null before format 4
      */
     @Tag(9)
     record Reopen(
-            List<String> marks, long lastSeq, @Nullable SortedMap<String, Tombstones> tombstones) implements Command {
+            List<String> marks, long lastSeq, @Nullable SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached) implements Command {
         public Reopen(List<String> marks, long lastSeq) {
-            this(marks, lastSeq, null);
+            this(marks, lastSeq, null, null);
         }
     }
 
@@ -151,9 +153,10 @@ public sealed interface Command {
      * @param lastSeq the last moment
      * @param latest the frontier of the last moment of each set of sources that a view reads
      * @param tombstones as far as views can have been published whose drop the shard had yet to hear of
+     * @param reached as in {@link Reopen}
      */
     @Tag(11)
-    record Vouch(Bookmark doubt, long lastSeq, List<Frontier> latest, SortedMap<String, Tombstones> tombstones)
+    record Vouch(Bookmark doubt, long lastSeq, List<Frontier> latest, SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached)
             implements Command {}
 
     /** Keeps those of these stopped views that are free and shown from being leased, until they are woken. */

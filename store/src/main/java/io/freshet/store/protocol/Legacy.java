@@ -17,8 +17,16 @@ public record Legacy(List<Departure> departures, SortedMap<String, Tombstones> t
      * How far a view had got when its old home stopped serving it.
      *
      * @param version no reader was shown a later one
-     * @param last its frontier then, or null if that isn't known
+     * @param last nor a later frontier; null if none is known
      */
     public record Departure(
-            ViewRef view, long version, @Nullable Frontier last) {}
+            ViewRef view, long version, @Nullable Frontier last) {
+        /** Bounds what was shown in either of two homes. */
+        public Departure join(Departure other) {
+            Departure later = version >= other.version ? this : other;
+            return last == null || other.last == null
+                    ? later
+                    : new Departure(view, later.version, last.join(other.last));
+        }
+    }
 }

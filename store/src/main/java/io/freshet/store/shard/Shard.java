@@ -1,5 +1,7 @@
 package io.freshet.store.shard;
 
+import io.freshet.core.Frontier;
+import java.util.Map;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
 import io.freshet.storage.MapOwner;
@@ -87,7 +89,7 @@ public final class Shard implements MapOwner {
         return moment != null
                         && moment.seq() >= opening.floor
                         && (restart().mayShow(moment) || parking().vouched().contains(view.id()))
-                        && directory.mayShow(view)
+                        && directory.mayShow(view, moment)
                 ? moment
                 : null;
     }
@@ -222,7 +224,7 @@ public final class Shard implements MapOwner {
                 .distinct()
                 .toList();
         opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart, opening.parking);
-        return makeUpForLoss(Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), opening.floor);
+        return makeUpForLoss(Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), reopen.reached(), opening.floor);
     }
 
     private Result vouch(Command.Vouch vouch) {
@@ -234,11 +236,12 @@ public final class Shard implements MapOwner {
                 opening.floor,
                 new Restart(null, vouch.lastSeq() + 1, vouch.latest()),
                 parking().vouch());
-        return makeUpForLoss(vouch.tombstones(), floor());
+        return makeUpForLoss(vouch.tombstones(), vouch.reached(), floor());
     }
 
-    /** Drops and grants may have been forgotten too, up to this version. */
-    private Result makeUpForLoss(SortedMap<String, Tombstones> tombstones, long version) {
+    /** Steps, drops and grants may have been forgotten too, up to this version. */
+    private Result makeUpForLoss(SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached, long version) {
+        Objects.requireNonNullElse(reached, Map.<Long, Frontier>of()).forEach(directory::mayHaveReached);
         directory.inherit(new Legacy(List.of(), tombstones));
         leases.skipTokens(version);
         List.copyOf(leases.all()).forEach(leases::end);

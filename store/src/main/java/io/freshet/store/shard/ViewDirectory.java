@@ -106,9 +106,9 @@ public final class ViewDirectory {
     }
 
     /** Whether the view is this shard's to show, and is as new as anything that its old home showed. */
-    boolean mayShow(StoredView view) {
+    boolean mayShow(StoredView view, Moment moment) {
         Legacy.Departure past = inherited.get(view.id());
-        return !isArriving(view) && (past == null || view.version() >= past.version());
+        return !isArriving(view) && (past == null || moment.seq() >= past.version() || moment.frontier().equals(past.last()));
     }
 
     /** Whether the declaration is later than the last. A deposed controller's may be behind in either respect. */
@@ -165,10 +165,18 @@ public final class ViewDirectory {
         legacy.tombstones().forEach(this::addTombstones);
         for (Legacy.Departure departure : legacy.departures()) {
             if (views.containsKey(departure.view().id())) {
-                inherited.merge(departure.view().id(), departure, ViewDirectory::later);
+                inherited.merge(departure.view().id(), departure, Legacy.Departure::join);
             } else {
                 addTombstone(tombstones, departure.view().name(), departure.last());
             }
+        }
+    }
+
+    /** What the shard may have forgotten counts like an earlier home, if the view is dropped or moves before it has caught up. */
+    void mayHaveReached(long id, Frontier frontier) {
+        StoredView view = views.get(id);
+        if (view != null) {
+            inherited.merge(id, new Legacy.Departure(view.ref(), 0, frontier), Legacy.Departure::join);
         }
     }
 
@@ -196,11 +204,7 @@ public final class ViewDirectory {
         Legacy.Departure own =
                 new Legacy.Departure(view.ref(), view.version(), moment == null ? null : moment.frontier());
         Legacy.Departure past = inherited.remove(view.id());
-        return past == null ? own : later(own, past);
-    }
-
-    private static Legacy.Departure later(Legacy.Departure first, Legacy.Departure second) {
-        return first.version() >= second.version() ? first : second;
+        return past == null ? own : past.join(own);
     }
 
     private void addTombstones(String name, Tombstones marks) {
