@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.consensus.client.KnownMoves;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
@@ -227,10 +228,7 @@ class HistoryTest {
         SimDisk.Copy replaced = first.disk().copy();
         SimDisk.Copy before = second.disk().copy();
         NodeSpec moved = oldFile.node(first.name()).at("elsewhere", 2);
-        first.kill();
-        first.disk().wipe();
-        first.keepFile(oldFile.with(oldFile.membership().apply(Membership.Change.joining(List.of(moved)))));
-        first.restart();
+        startEmpty(first, oldFile.with(oldFile.membership().apply(Membership.Change.joining(List.of(moved)))));
         group.commit(1);
         group.settle();
 
@@ -247,6 +245,36 @@ class HistoryTest {
 
         assertThat(status(second)).isEqualTo("waiting to hear from " + first.name() + ", which has moved");
         assertThat(group.add()).isNotInstanceOf(Outcome.Done.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterThatIsMovedByTheHolderOfAnOldFileIsHeard(boolean firstMoveWasLogged) {
+        ClusterConfig oldFile = group.sim.config();
+        NodeSpec once = oldFile.node(first.name()).at("elsewhere", 2);
+        Membership moved = firstMoveWasLogged
+                ? oldFile.membership().apply(Membership.Change.joining(List.of(once)))
+                : oldFile.membership().movingVoter(once, 0);
+        startEmpty(first, oldFile.with(moved.with(moved.shards())));
+        group.commit(1);
+        group.settle();
+
+        first.kill();
+        List.of(leader, second).forEach(SimNode::restart);
+        var operator = new CallClient<>(group.sim.tool("operator"), second.name(), KnownMoves.PROTOCOL);
+        Outcome<KnownMoves> known = group.sim.await(done -> operator.call(new KnownMoves.Ask(), ofSeconds(1), done));
+        long moves = ((Outcome.Done<KnownMoves>) known).value().count();
+        startEmpty(first, oldFile.with(oldFile.membership().movingVoter(once.at("further", 3), moves)));
+
+        group.commit(1);
+        group.settle();
+    }
+
+    private static void startEmpty(SimNode voter, ClusterConfig file) {
+        voter.kill();
+        voter.disk().wipe();
+        voter.keepFile(file);
+        voter.restart();
     }
 
     @Test

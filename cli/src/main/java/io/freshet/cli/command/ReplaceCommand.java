@@ -95,14 +95,20 @@ final class ReplaceCommand extends ClusterCommand {
         if (hasLeader) {
             return admin.controller().changeMembership(change).join();
         }
-        if (known.apply(change).equals(known)) {
+        // The controller may be waiting for this very voter. Any other node can wait for the controller.
+        if (heir.role() != Role.CONTROLLER) {
+            require(
+                    known.apply(change).equals(known),
+                    "the controller has no leader, and " + heir.name() + " can't move without one: mend that first");
             return known;
         }
-        // The controller may be waiting for this very voter. Any other node can wait for the controller.
-        require(
-                heir.role() == Role.CONTROLLER,
-                "the controller has no leader, and " + heir.name() + " can't move without one: mend that first");
-        return known.movingVoter(heir);
+        // It counts as a move even to the same address, since the other voters may remember a later one.
+        long moves = admin.config().groupOf(heir).stream()
+                .filter(voter -> !voter.equals(heir.name()))
+                .mapToLong(admin::movesKnownTo)
+                .max()
+                .orElse(0);
+        return known.movingVoter(heir, moves);
     }
 
     /** By default it keeps its port, unless a node of the new machine has that one. */

@@ -1,5 +1,7 @@
 package io.freshet.cli.status;
 
+import io.freshet.runtime.net.Protocol;
+import io.freshet.consensus.client.KnownMoves;
 import io.freshet.cli.CommandException;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.controller.client.ControllerClient;
@@ -161,21 +163,26 @@ public final class Admin implements AutoCloseable {
     public void goOn(String voter, GoOnWithout order) {
         if (config().node(voter).role() == Role.CAPTURE) {
             for (SourceDef source : controller().refreshCatalog().join().followed()) {
-                send(ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)), voter, order);
+                call(ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)), voter, GoOnWithout.PROTOCOL, order);
             }
         } else {
-            send(env, voter, order);
+            call(env, voter, GoOnWithout.PROTOCOL, order);
         }
     }
 
-    private static void send(Env env, String voter, GoOnWithout order) {
-        CompletableFuture<Outcome<NodeStatus>> outcome = new CompletableFuture<>();
-        env.execute(() -> new CallClient<>(env, voter, GoOnWithout.PROTOCOL).call(order, PATIENCE, outcome::complete));
-        switch (outcome.join()) {
-            case Outcome.Done<NodeStatus> _ -> {}
-            case Outcome.NotExecuted(String reason) -> throw new CommandException(reason);
-            case Outcome.Unknown(String reason) -> throw new CommandException(reason);
-        }
+    /** How many moves of the controller's voters one of them remembers. */
+    public long movesKnownTo(String voter) {
+        return call(env, voter, KnownMoves.PROTOCOL, new KnownMoves.Ask()).count();
+    }
+
+    private static <Q, R> R call(Env env, String voter, Protocol<Q, R> protocol, Q request) {
+        CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
+        env.execute(() -> new CallClient<>(env, voter, protocol).call(request, PATIENCE, outcome::complete));
+        return switch (outcome.join()) {
+            case Outcome.Done<R>(R reply) -> reply;
+            case Outcome.NotExecuted<R>(String reason) -> throw new CommandException(reason);
+            case Outcome.Unknown<R>(String reason) -> throw new CommandException(reason);
+        };
     }
 
     @Override

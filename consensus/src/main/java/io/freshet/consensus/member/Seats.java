@@ -1,5 +1,9 @@
 package io.freshet.consensus.member;
 
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.Membership;
+import io.freshet.consensus.client.KnownMoves;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
 import java.util.HashMap;
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Seats {
     private static final String FOLDER = "raft/seats";
+    private static final int EPOCH_BITS = 32;
 
     /**
      * A member's process.
@@ -40,11 +45,18 @@ final class Seats {
             Seat seat = new Seat(Integer.parseInt(parts.get(0)), Long.parseLong(parts.get(1)));
             known.merge(parts.get(2), seat, (one, other) -> other.replaces(one) ? other : one);
         }
-        known.put(
-                env.self().name(),
-                new Seat(
-                        env.self().address().hashCode(),
-                        env.config().membership().version()));
+        Membership membership = env.config().membership();
+        long version = membership.version();
+        if (env.self().role() == Role.CONTROLLER) {
+            // As in a merge of memberships, a later move outranks any epoch, which its author may not have known.
+            version = (membership.moveCount() << EPOCH_BITS) + membership.epoch();
+            Calls.serve(env.network(), KnownMoves.PROTOCOL, (_, reply) -> reply.accept(knownMoves()));
+        }
+        known.put(env.self().name(), new Seat(env.self().address().hashCode(), version));
+    }
+
+    private KnownMoves knownMoves() {
+        return new KnownMoves(known.values().stream().mapToLong(Seat::version).max().orElse(0) >>> EPOCH_BITS);
     }
 
     Map<String, Seat> all() {

@@ -56,7 +56,7 @@ class MembershipSimulationTest {
         sim.runUntil(operator::isDone);
 
         NodeSpec moved = sim.config().node("controller-3").at("elsewhere", 2);
-        Membership announced = known.movingVoter(moved);
+        Membership announced = known.movingVoter(moved, 0);
         List<Env> nodes = sim.config().nodes().stream()
                 .map(node -> scenario.envOf(node.name()))
                 .toList();

@@ -95,10 +95,12 @@ public record Membership(
     /**
      * This epoch, with a voter of the controller at another address. That may be what the controller needs to have a
      * leader, so it can't wait for the log, which may hold later epochs that nobody has heard of.
+     *
+     * @param knownMoves the most that the other voters remember, since this membership may be an old cluster file's
      */
-    public Membership movingVoter(NodeSpec voter) {
+    public Membership movingVoter(NodeSpec voter, long knownMoves) {
         require(voter.role() == Role.CONTROLLER, "only the controller can move " + voter.name());
-        return new Membership(epoch, apply(Change.joining(List.of(voter))).nodes, shards, moveCount() + 1, restores);
+        return new Membership(epoch, apply(Change.joining(List.of(voter))).nodes, shards, Math.max(moveCount(), knownMoves) + 1, restores);
     }
 
     /** Rises with every epoch and every move. */
@@ -130,7 +132,7 @@ public record Membership(
         return restores == null ? 0 : restores;
     }
 
-    private long moveCount() {
+    public long moveCount() {
         return moves == null ? 0 : moves;
     }
 
