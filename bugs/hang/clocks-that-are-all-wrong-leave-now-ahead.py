@@ -1,0 +1,44 @@
+"""If every clock of the cluster is wrong alike for long enough, views over now() take that time and stay in the future.
+
+Promise 5: once a fault has ended, views are fresh again.
+Steps: the clock of the cluster's only machine is three hours ahead for 45 s, and is then put right. Read a view of what is overdue, whose one row is due in two hours.
+Expected: the view is empty, as its query over the table is.
+Got: it shows the row, and freshet.views says why. Until the clock is put right this is lasting-clock-leap-leaves-now-behind.py, which must show the row by then.
+
+It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
+"""
+
+import glob
+import os
+import time
+
+from harness import SCRATCH, Cluster, attempt, verdict
+
+library = os.environ.get("FAKETIME_LIBRARY") or glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
+cluster = Cluster("--sources", "a", "--workers", "2")
+db = cluster.connect()
+db.execute("CREATE TABLE a.loads (id int PRIMARY KEY, due timestamptz)")
+db.execute("INSERT INTO a.loads VALUES (1, now() + interval '2 hours')")
+db.execute("CREATE MATERIALIZED VIEW overdue AS SELECT id FROM a.loads WHERE due < now()")
+cluster.down()
+offset, usual = SCRATCH / "offset", cluster.env
+offset.write_text("+0\n")
+cluster.env = {
+    **usual,
+    "LD_PRELOAD": library,
+    "FAKETIME_TIMESTAMP_FILE": str(offset),
+    "FAKETIME_CACHE_DURATION": "1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+}
+cluster.up()
+cluster.env = usual
+offset.write_text("+3h\n")
+time.sleep(45)
+offset.write_text("+0\n")
+time.sleep(10)
+db = cluster.connect()
+db.execute("SET statement_timeout = '5s'")
+view, query = attempt(db, "SELECT * FROM overdue"), attempt(db, "SELECT id FROM a.loads WHERE due < now()")
+state = db.execute("SELECT lag_ms, waiting_for FROM freshet.views").fetchone()
+verdict(view == query, f"the view gives {view} and its query {query}, with lag and reason {state}")
