@@ -1,9 +1,9 @@
 """A voter of the controller that is replaced by someone with an old cluster file is taken in by the other two.
 
 Promise: P45, P65. docs/clusters.md lets a machine have any copy of the file.
-Steps: three machines run the controller with `freshet node`. controller-3 is replaced on a fourth machine, which is later lost, while the other two
-restart on their first cluster files. They have no leader, and nobody knows of the move. The third machine is back with an empty folder and the first
-file, and `replace` is run there. Then all that again, with the new voter going to yet another machine.
+Steps: three machines run the controller with `freshet node`. controller-3 is lost while the other two restart, so they have no leader, and it is replaced on
+a fourth machine. All three are killed as soon as they have met, before the move is in their logs, and the fourth machine is lost. The two start on their
+first cluster files. The third machine is back with an empty folder and the first file, and `replace` is run there.
 Expected: the three voters become ready.
 Got: the two wait for good to hear from "controller-3, which has moved". Their folders rank the lost voter above its successor.
 """
@@ -12,6 +12,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 
 import harness
 from harness import PORT, SCRATCH, until, verdict
@@ -41,6 +42,7 @@ def start(voter, folder):
 def kill(*voters):
     for voter in voters:
         processes[voter].kill()
+    for voter in voters:
         processes[voter].wait()
 
 
@@ -58,8 +60,7 @@ def replace_from_the_first_file(name, *options):
     (old / "controller-3").mkdir()
     freshet(old, "replace", "controller-3", *options)
     start("controller-3", old)
-    if not until(lambda: not unready(old), 40):
-        verdict(False, f"40 s after the {name} replacement, these are not ready: {unready(old)}")
+    return old
 
 
 harness._cleanups.append(lambda: kill(*processes))
@@ -67,12 +68,11 @@ freshet(first, "init", "--machines", "127.0.0.[1-3]", "--sources", "a", "--shard
 for voter in ("controller-1", "controller-2", "controller-3"):
     start(voter, copy_of(first, voter))
 assert until(lambda: not unready(first), 120), "the controller did not start"
-kill("controller-3")
-mine = copy_of(first, "mine")
-freshet(mine, "replace", "controller-3", "--host", "127.0.0.4")
-start("controller-3", mine)
-assert until(lambda: not unready(mine), 60), "the first replacement did not catch up"
 
-replace_from_the_first_file("second")
-replace_from_the_first_file("third", "--host", "127.0.0.5")
-verdict(True, "both replacements were taken in")
+replace_from_the_first_file("fourth", "--host", "127.0.0.4")
+deadline = time.monotonic() + 60
+while not any(SCRATCH.glob("controller-?/controller-?/raft/seats/*")):
+    assert time.monotonic() < deadline, "the voters did not meet"
+    time.sleep(0.001)
+third = replace_from_the_first_file("third")
+verdict(until(lambda: not unready(third), 40), f"40 s after the second replacement, not ready: {unready(third)}")

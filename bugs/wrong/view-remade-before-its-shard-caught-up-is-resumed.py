@@ -12,7 +12,7 @@ import time
 
 from harness import SCRATCH, Cluster, attempt, until, verdict
 
-cluster = Cluster("--sources", "a", "--workers", "2", "--shards", "1")
+cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY)")
 db.execute("INSERT INTO a.t VALUES (1)")

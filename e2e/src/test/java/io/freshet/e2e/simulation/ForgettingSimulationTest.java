@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.config.ShardMap;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -28,6 +29,7 @@ class ForgettingSimulationTest {
             3,
             1,
             config -> config.withSetting("consensus.checkpoint_bytes", 4000)
+                    .withSetting("store.move_overlap_ms", 10_000)
                     .withNodes(config.nodes().stream()
                             .filter(node -> node.role() != Role.STORE || node.shard() == 1)
                             .toList()));
@@ -96,11 +98,33 @@ class ForgettingSimulationTest {
         }
     }
 
-    private void restartVoter(boolean leader, Consumer<SimDisk> meanwhile) {
-        SimNode voter = source.stream()
+    @Test
+    void aVoterThatCameBackEmptyToAnIdleSourceDoesNotCountAsLostWithTheNextOne() {
+        restartVoter(false, SimDisk::wipe);
+        SimNode refilled = voter(false);
+        SimNode primary = voter(true);
+        // It misses a commit, so only the voter that has kept its disk can win the next election.
+        sim.network().cut((from, to) -> from.equals(refilled.name()) || to.equals(refilled.name()));
+        long last = commitOne();
+        primary.losePower();
+        primary.disk().wipe();
+        primary.restart();
+        sim.runFor(ofSeconds(1));
+        sim.network().heal();
+        sim.runUntil(scenario::areVotersReady);
+
+        assertThat(commitOne()).isEqualTo(last + 1);
+    }
+
+    private SimNode voter(boolean leader) {
+        return source.stream()
                 .filter(node -> status(node).leader() == leader)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void restartVoter(boolean leader, Consumer<SimDisk> meanwhile) {
+        SimNode voter = voter(leader);
         voter.kill();
         sim.runFor(ofSeconds(1));
         meanwhile.accept(voter.disk());
@@ -283,7 +307,7 @@ class ForgettingSimulationTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aViewThatIsRemadeBeforeItsShardHasCaughtUpCannotBeResumed(boolean losesTwoDisks) {
-        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT min(id) FROM a.ids");
+        writer.run("CREATE MATERIALIZED VIEW remade AS SELECT min(id) FROM a.ids");
         sql.run("SELECT * FROM remade");
         sim.network().cut((from, to) -> from.startsWith("store") && to.startsWith("controller"));
         sim.runFor(ofSeconds(1));
@@ -301,12 +325,12 @@ class ForgettingSimulationTest {
         }
         sim.network().heal();
         sim.runFor(ofSeconds(5));
-        sql.run("DROP MATERIALIZED VIEW remade");
+        writer.run("DROP MATERIALIZED VIEW remade");
         sim.runFor(ofSeconds(1));
         workers().forEach(SimNode::resume);
-        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT max(id) FROM a.ids");
+        writer.run("CREATE MATERIALIZED VIEW remade AS SELECT max(id) FROM a.ids");
 
-        assertThat(sql.run("SELECT * FROM remade; SHOW freshet.frontier")).isEqualTo(frontier);
+        assertThat(sql.run("SELECT * FROM remade")).isEqualTo("11");
         String resume = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '" + frontier + "'; FETCH 1 FROM c";
         assertThat(client().run(resume.formatted("remade")).state()).isEqualTo("72000");
         assertThat(client().run(resume.formatted("total")).state()).isNull();
@@ -314,15 +338,14 @@ class ForgettingSimulationTest {
 
     @Test
     void aViewThatMovesAfterItsShardRestartedIsShownThoughNothingCanMoveItOn() {
+        Operator operator = new Operator(scenario);
+        operator.join(Role.STORE);
+        operator.change(Membership.Change.draining(sim.config().storeVoters(1)));
+        sim.runFor(ofSeconds(7));
+        assertThat(operator.config().shardMap().phase()).isEqualTo(ShardMap.Phase.COPYING);
         source.forEach(SimNode::kill);
         sim.runFor(ofSeconds(1));
         putBack(stores, copies(stores));
-        assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
-
-        Operator operator = new Operator(scenario);
-        operator.join(Role.STORE);
-        sim.runUntil(operator::isDone, ofSeconds(60));
-        operator.change(Membership.Change.draining(sim.config().storeVoters(1)));
         sim.runUntil(operator::isDone, ofSeconds(60));
         sim.config().names(Role.GATEWAY).forEach(gateway -> sim.node(gateway).restart());
 
