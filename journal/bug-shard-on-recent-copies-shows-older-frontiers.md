@@ -23,5 +23,5 @@ They were seen failing with the fix undone.
 Two new commands in a shard's log, and version 4 of `store.control`.
 
 **Left.** By reading: if a view is dropped after such a loss and before it has caught up, its tombstone is behind what it showed.
-By a tester's reading, a view that moves to another shard after such a restart may wait for a new moment of its sources.
+By a tester's reading, a view that moves to another shard after such a restart may wait for a new moment of its sources. Both were [fixed later](bug-forgotten-steps-were-bounded-only-by-a-version.md).
 [Stopped views](bug-stopped-view-is-unreadable-after-a-restart.md) needed a fix of their own.
