@@ -21,8 +21,17 @@ final class DraftProgress {
     /** For each draft, the latest tick when it was first asked about. A slow one's lease may change hands many times after that. */
     private final Map<Long, Long> settledAt = new HashMap<>();
 
+    /** For the first draft of each switch, the tick at which some of its drafts were first current while others were not. */
+    private final Map<Long, Long> partlyCurrentAt = new HashMap<>();
+
     void keepOnly(Collection<Long> drafts) {
+        partlyCurrentAt.keySet().retainAll(drafts);
         settledAt.keySet().retainAll(drafts);
+    }
+
+    /** Whether the current drafts of this one's switch have been waiting for the others for long. */
+    boolean hasWaitedForOthers(long firstDraft, long tickMicros) {
+        return tickMicros - partlyCurrentAt.computeIfAbsent(firstDraft, _ -> tickMicros) > PATIENCE_MICROS;
     }
 
     /** Judges a settled draft, whose steps take this long. */

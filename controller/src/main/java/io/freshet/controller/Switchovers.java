@@ -1,5 +1,7 @@
 package io.freshet.controller;
 
+import java.util.function.Predicate;
+import java.util.Set;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Moment;
@@ -66,7 +68,10 @@ final class Switchovers {
         List<Group> broken = groups.stream()
                 .filter(group -> !group.superseded() && group.isBroken())
                 .toList();
-        replacements.drafts().stream()
+        List<List<ViewDef>> switches = replacements.switches();
+        switches.stream()
+                .filter(drafts -> !isRenewal(drafts))
+                .flatMap(List::stream)
                 .filter(draft -> !replacements.isClosing(draft))
                 .forEach(draft -> abandonIfBroken(draft, broken));
         Map<Long, Group> settled = new HashMap<>();
@@ -74,15 +79,21 @@ final class Switchovers {
                 .filter(Group::isSettled)
                 .forEach(group -> group.views().forEach(view -> settled.put(view, group)));
         progress.keepOnly(replacements.drafts().stream().map(ViewDef::id).collect(Collectors.toSet()));
-        List<List<ViewDef>> due = replacements.switches().stream()
-                .filter(drafts -> drafts.stream()
-                        .allMatch(draft -> replacements.isClosing(draft) || settled.containsKey(draft.id())))
+        Set<Long> stopped = groups.stream()
+                .filter(Group::isStopped)
+                .map(group -> group.views().getFirst())
+                .collect(Collectors.toSet());
+        Predicate<ViewDef> isSettled = draft -> replacements.isClosing(draft) || settled.containsKey(draft.id());
+        List<List<ViewDef>> due = switches.stream()
+                .filter(drafts -> isRenewal(drafts)
+                        ? drafts.stream().anyMatch(isSettled.or(draft -> stopped.contains(draft.id())))
+                        : drafts.stream().allMatch(isSettled))
                 .toList();
         if (!due.isEmpty()) {
             unanswered++;
             stores.describe(STATUS_TIMEOUT, statuses -> {
                 unanswered--;
-                advance(due, statuses, settled);
+                advance(due, statuses, settled, stopped);
             });
         }
     }
@@ -92,7 +103,7 @@ final class Switchovers {
     }
 
     /** Each change costs as much as the catalog is big, so all the switches that can take a step take it together. */
-    private void advance(List<List<ViewDef>> due, Map<Long, ViewStatus> statuses, Map<Long, Group> settled) {
+    private void advance(List<List<ViewDef>> due, Map<Long, ViewStatus> statuses, Map<Long, Group> settled, Set<Long> stopped) {
         Catalog catalog = state.catalog();
         List<List<Long>> toClose = new ArrayList<>();
         List<Long> toSwitch = new ArrayList<>();
@@ -111,7 +122,7 @@ final class Switchovers {
                 long current = drafts.stream()
                         .filter(draft -> isCurrent(draft, statuses.get(draft.id()), settled.get(draft.id())))
                         .count();
-                if (current == drafts.size()) {
+                if (current == drafts.size() || (isRenewal(drafts) && hasWaitedEnough(drafts, current, stopped))) {
                     toClose.add(ids);
                 }
             } else if (replaced.stream().allMatch(ViewStatus::closed)) {
@@ -125,6 +136,22 @@ final class Switchovers {
             LOG.info("Switching {} views to their new definitions", toSwitch.size());
             submit(new Command.SwitchViews(toSwitch));
         }
+    }
+
+    /** Whether the drafts only plan outdated views again. Nobody can read those, so giving the drafts up would protect nothing. */
+    private boolean isRenewal(List<ViewDef> drafts) {
+        return drafts.stream().allMatch(draft -> state.catalog()
+                .viewOfRelation(draft.relation())
+                .filter(old -> !old.isOfThisDialect() && old.sql().equals(draft.sql()))
+                .isPresent());
+    }
+
+    /** A renewal waits only so that subscribers can resume across it. Its slow views must not keep the others unreadable. */
+    private boolean hasWaitedEnough(List<ViewDef> drafts, long current, Set<Long> stopped) {
+        long hopeless = drafts.stream().map(ViewDef::id).filter(stopped::contains).count();
+        return current + hopeless == drafts.size()
+                || (current > 0
+                        && progress.hasWaitedForOthers(drafts.getFirst().id(), state.moments().latestTickMicros()));
     }
 
     private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status, @Nullable Group group) {
