@@ -17,7 +17,8 @@ The primary now commits an empty one while any voter counts as restarted.
 **Tests.** `ForgettingSimulationTest`. Two of its tests relied on writes to a source that has forgotten: one now expects them to be refused, and the other drops the views by name and not with their table.
 The source's own fixtures have no controller, so their probe stands in for it.
 
-`anIdleSourceThatLosesItsDisksOneByOneSkipsNoPosition` also passed without the empty command, so only the script shows that part.
+`anIdleSourceThatLosesItsDisksOneByOneSkipsNoPosition` also passed without the empty command: an emptied voter settles as it replays the present term's old commands.
+`aVoterThatCameBackEmptyToAnIdleSourceDoesNotCountAsLostWithTheNextOne` begins a term that has none, and forces the election. It was seen failing without the empty command.
 
 **Cost.** After most of a source's voters restart, its writers wait for the controller, and get `57P03` after 10 s. A source that loses two disks has a gap in its positions, even if the third had everything.
 There is a new log entry, and a field in checkpoints.

@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.consensus.client.KnownMoves;
 import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.consensus.client.KnownMoves;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;

@@ -1,6 +1,5 @@
 package io.freshet.controller;
 
-import java.util.Optional;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -10,6 +9,7 @@ import io.freshet.store.StoreAdmin;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 
 /** What the replicated state can tell a store shard that may have forgotten. */

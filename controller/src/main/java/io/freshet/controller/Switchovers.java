@@ -1,7 +1,5 @@
 package io.freshet.controller;
 
-import java.util.function.Predicate;
-import java.util.Set;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Moment;
@@ -22,7 +20,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,7 +103,8 @@ final class Switchovers {
     }
 
     /** Each change costs as much as the catalog is big, so all the switches that can take a step take it together. */
-    private void advance(List<List<ViewDef>> due, Map<Long, ViewStatus> statuses, Map<Long, Group> settled, Set<Long> stopped) {
+    private void advance(
+            List<List<ViewDef>> due, Map<Long, ViewStatus> statuses, Map<Long, Group> settled, Set<Long> stopped) {
         Catalog catalog = state.catalog();
         List<List<Long>> toClose = new ArrayList<>();
         List<Long> toSwitch = new ArrayList<>();
@@ -140,18 +141,21 @@ final class Switchovers {
 
     /** Whether the drafts only plan outdated views again. Nobody can read those, so giving the drafts up would protect nothing. */
     private boolean isRenewal(List<ViewDef> drafts) {
-        return drafts.stream().allMatch(draft -> state.catalog()
-                .viewOfRelation(draft.relation())
-                .filter(old -> !old.isOfThisDialect() && old.sql().equals(draft.sql()))
-                .isPresent());
+        return drafts.stream()
+                .allMatch(draft -> state.catalog()
+                        .viewOfRelation(draft.relation())
+                        .filter(old -> !old.isOfThisDialect() && old.sql().equals(draft.sql()))
+                        .isPresent());
     }
 
     /** A renewal waits only so that subscribers can resume across it. Its slow views must not keep the others unreadable. */
     private boolean hasWaitedEnough(List<ViewDef> drafts, long current, Set<Long> stopped) {
-        long hopeless = drafts.stream().map(ViewDef::id).filter(stopped::contains).count();
+        long hopeless =
+                drafts.stream().map(ViewDef::id).filter(stopped::contains).count();
         return current + hopeless == drafts.size()
                 || (current > 0
-                        && progress.hasWaitedForOthers(drafts.getFirst().id(), state.moments().latestTickMicros()));
+                        && progress.hasWaitedForOthers(
+                                drafts.getFirst().id(), state.moments().latestTickMicros()));
     }
 
     private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status, @Nullable Group group) {

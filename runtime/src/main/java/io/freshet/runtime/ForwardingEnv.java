@@ -1,6 +1,5 @@
 package io.freshet.runtime;
 
-import java.util.Optional;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
@@ -9,6 +8,7 @@ import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -1,10 +1,9 @@
 package io.freshet.sim;
 
-import io.freshet.runtime.Uptime;
-import java.util.Optional;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.Uptime;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
@@ -15,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;

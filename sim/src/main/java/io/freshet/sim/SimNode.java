@@ -1,8 +1,8 @@
 package io.freshet.sim;
 
-import io.freshet.runtime.Uptime;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Uptime;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import java.time.Duration;

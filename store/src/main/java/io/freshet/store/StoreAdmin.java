@@ -1,6 +1,5 @@
 package io.freshet.store;
 
-import java.util.Optional;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -189,7 +189,8 @@ public final class StoreAdmin {
             // An old home that was restored from a backup may have shown more than it remembers.
             views.stream()
                     .filter(view -> bequeathed.test(view.name()))
-                    .forEach(view -> departures.add(new Legacy.Departure(view, mapped.floor(), past.latestOf(view.id()).orElse(null))));
+                    .forEach(view -> departures.add(new Legacy.Departure(
+                            view, mapped.floor(), past.latestOf(view.id()).orElse(null))));
             mapped.legacy().tombstones().forEach((name, marks) -> {
                 if (bequeathed.test(name)) {
                     tombstones.put(name, marks);
@@ -234,8 +235,8 @@ public final class StoreAdmin {
                 case Administration.AwaitingReopen(List<String> marks) ->
                     answerForViews(seq -> new Command.Reopen(marks, seq, droppedSince(-1), reached()));
                 case Administration.InDoubt(Command.Doubt doubt) ->
-                    answerForViews(seq ->
-                            new Command.Vouch(doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion()), reached()));
+                    answerForViews(seq -> new Command.Vouch(
+                            doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion()), reached()));
                 case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
                 case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
                 case Administration.Mapped latest -> {

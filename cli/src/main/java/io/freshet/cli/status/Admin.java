@@ -1,9 +1,8 @@
 package io.freshet.cli.status;
 
-import io.freshet.runtime.net.Protocol;
-import io.freshet.consensus.client.KnownMoves;
 import io.freshet.cli.CommandException;
 import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.consensus.client.KnownMoves;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.CaptureProtocol;
@@ -17,6 +16,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.net.Protocol;
 import io.freshet.runtime.real.NettyEnv;
 import io.freshet.runtime.roll.Heard;
 import io.freshet.runtime.roll.RollReader;
@@ -163,7 +163,11 @@ public final class Admin implements AutoCloseable {
     public void goOn(String voter, GoOnWithout order) {
         if (config().node(voter).role() == Role.CAPTURE) {
             for (SourceDef source : controller().refreshCatalog().join().followed()) {
-                call(ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)), voter, GoOnWithout.PROTOCOL, order);
+                call(
+                        ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)),
+                        voter,
+                        GoOnWithout.PROTOCOL,
+                        order);
             }
         } else {
             call(env, voter, GoOnWithout.PROTOCOL, order);

@@ -7,7 +7,8 @@ import io.freshet.runtime.net.Protocol;
  * remembers that, whereas its own membership may be an old cluster file's.
  */
 public record KnownMoves(long count) {
-    public static final Protocol<Ask, KnownMoves> PROTOCOL = Protocol.of("consensus-moves", 1, Ask.class, KnownMoves.class);
+    public static final Protocol<Ask, KnownMoves> PROTOCOL =
+            Protocol.of("consensus-moves", 1, Ask.class, KnownMoves.class);
 
     public record Ask() {}
 }

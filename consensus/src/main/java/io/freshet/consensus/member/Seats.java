@@ -1,11 +1,11 @@
 package io.freshet.consensus.member;
 
-import io.freshet.runtime.net.Calls;
-import io.freshet.runtime.config.Role;
-import io.freshet.runtime.config.Membership;
 import io.freshet.consensus.client.KnownMoves;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.net.Calls;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,8 @@ final class Seats {
     }
 
     private KnownMoves knownMoves() {
-        return new KnownMoves(known.values().stream().mapToLong(Seat::version).max().orElse(0) >>> EPOCH_BITS);
+        return new KnownMoves(
+                known.values().stream().mapToLong(Seat::version).max().orElse(0) >>> EPOCH_BITS);
     }
 
     Map<String, Seat> all() {

@@ -104,7 +104,8 @@ public final class MomentClock {
         }
         String time = ". now() is at " + Instant.ofEpochSecond(timeMicros / 1_000_000);
         if (isDisputed) {
-            return Watch.CLOCKS + ", which most of the cluster's machines disagree with" + time + ", and keeps its pace";
+            return Watch.CLOCKS + ", which most of the cluster's machines disagree with" + time
+                    + ", and keeps its pace";
         }
         return gapMicros < 0
                 ? Watch.CLOCKS + ", which have been set back" + time

@@ -26,7 +26,10 @@ public final class VoterClocks {
 
     private record Ask() {}
 
-    private record Reading(long wallMicros, @Nullable Long tickMicros, @Nullable Long recalledTickMicros) {}
+    private record Reading(
+            long wallMicros,
+            @Nullable Long tickMicros,
+            @Nullable Long recalledTickMicros) {}
 
     private final Env env;
     private final TickClock ticks;
@@ -44,7 +47,8 @@ public final class VoterClocks {
         Calls.serve(
                 env.network(),
                 PROTOCOL,
-                (_, reply) -> reply.accept(new Reading(env.wallMicros(), ticks.isSet() ? ticks.micros() : null, ticks.recalledMicros())));
+                (_, reply) -> reply.accept(
+                        new Reading(env.wallMicros(), ticks.isSet() ? ticks.micros() : null, ticks.recalledMicros())));
         for (String voter : env.config().names(Role.CONTROLLER)) {
             if (!voter.equals(env.self().name())) {
                 Peer peer = new Peer(new CallClient<>(env, voter, PROTOCOL));

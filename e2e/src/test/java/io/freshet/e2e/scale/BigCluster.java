@@ -1,11 +1,11 @@
 package io.freshet.e2e.scale;
 
-import io.freshet.runtime.admin.WallClock;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.Grapevine;
+import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;

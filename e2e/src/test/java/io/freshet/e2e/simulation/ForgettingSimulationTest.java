@@ -4,11 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.runtime.config.ShardMap;
-import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.ShardMap;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
@@ -100,6 +100,12 @@ class ForgettingSimulationTest {
 
     @Test
     void aVoterThatCameBackEmptyToAnIdleSourceDoesNotCountAsLostWithTheNextOne() {
+        // A voter settles on any command of the present term, even an old one, so that term must have none.
+        SimNode deposed = voter(true);
+        deposed.pause();
+        sim.runFor(ofSeconds(3));
+        deposed.resume();
+        sim.runFor(ofSeconds(3));
         restartVoter(false, SimDisk::wipe);
         SimNode refilled = voter(false);
         SimNode primary = voter(true);

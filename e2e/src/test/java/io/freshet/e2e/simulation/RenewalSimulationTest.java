@@ -2,12 +2,6 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.freshet.sql.bound.SystemObjects;
-import io.freshet.sql.bound.Environment;
-import io.freshet.sql.bound.Bound;
-import io.freshet.sql.Sql;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.plan.Catalog;
@@ -15,11 +9,17 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
+import io.freshet.sql.Sql;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an upgrade, every view is replaced. */
 class RenewalSimulationTest {
@@ -33,8 +33,9 @@ class RenewalSimulationTest {
     void manyViewsTakeFewChangesOfTheCatalogAndEachSwitchesByItself() {
         scenario.loaded = false;
         ControllerClient controller = scenario.clients().controller();
-        Catalog before = scenario.await(controller.changeCatalog(
-                IntStream.range(0, VIEWS).mapToObj(_ -> outdated(scenario.createView(ViewKind.COPY))).toList()));
+        Catalog before = scenario.await(controller.changeCatalog(IntStream.range(0, VIEWS)
+                .mapToObj(_ -> outdated(scenario.createView(ViewKind.COPY)))
+                .toList()));
 
         startRenewal();
         sim.runUntil(() -> !controller.catalog().replacements().drafts().isEmpty());
@@ -59,6 +60,7 @@ class RenewalSimulationTest {
                         + (isStopped ? "base t2, base t3, base t4, base t5, base t6" : "b.ledger"));
         if (!isStopped) {
             sim.config().sourceVoters("b").forEach(voter -> sim.node(voter).kill());
+            sim.runFor(Duration.ofSeconds(6));
         }
         startRenewal();
 
@@ -85,7 +87,10 @@ class RenewalSimulationTest {
         ControllerClient controller = scenario.clients().controller();
         Environment environment = new Environment(controller.catalog(), SystemObjects.NONE, ids::incrementAndGet);
         Bound bound = Sql.bind(
-                        Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query).getFirst(), environment, List.of())
+                        Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query)
+                                .getFirst(),
+                        environment,
+                        List.of())
                 .statement();
         scenario.await(controller.changeCatalog(List.of(outdated(((Bound.Define) bound).changes()))));
     }

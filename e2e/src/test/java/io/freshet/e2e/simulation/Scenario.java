@@ -2,7 +2,6 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.runtime.admin.WallClock;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Frontier;
@@ -18,6 +17,7 @@ import io.freshet.plan.Write;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.Grapevine;
+import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;

@@ -100,7 +100,12 @@ public record Membership(
      */
     public Membership movingVoter(NodeSpec voter, long knownMoves) {
         require(voter.role() == Role.CONTROLLER, "only the controller can move " + voter.name());
-        return new Membership(epoch, apply(Change.joining(List.of(voter))).nodes, shards, Math.max(moveCount(), knownMoves) + 1, restores);
+        return new Membership(
+                epoch,
+                apply(Change.joining(List.of(voter))).nodes,
+                shards,
+                Math.max(moveCount(), knownMoves) + 1,
+                restores);
     }
 
     /** Rises with every epoch and every move. */

@@ -1,9 +1,8 @@
 package io.freshet.runtime.real;
 
-import io.freshet.runtime.Uptime;
-import java.util.Optional;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.Uptime;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -19,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -3,11 +3,11 @@ package io.freshet.runtime.real;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.AdminService;
 import io.freshet.runtime.admin.Grapevine;
+import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.DiskException;

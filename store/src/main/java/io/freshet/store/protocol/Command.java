@@ -1,6 +1,5 @@
 package io.freshet.store.protocol;
 
-import java.util.Map;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -9,6 +8,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +132,11 @@ public sealed interface Command {
      */
     @Tag(9)
     record Reopen(
-            List<String> marks, long lastSeq, @Nullable SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached) implements Command {
+            List<String> marks,
+            long lastSeq,
+            @Nullable SortedMap<String, Tombstones> tombstones,
+            @Nullable Map<Long, Frontier> reached)
+            implements Command {
         public Reopen(List<String> marks, long lastSeq) {
             this(marks, lastSeq, null, null);
         }
@@ -156,7 +160,12 @@ public sealed interface Command {
      * @param reached as in {@link Reopen}
      */
     @Tag(11)
-    record Vouch(Bookmark doubt, long lastSeq, List<Frontier> latest, SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached)
+    record Vouch(
+            Bookmark doubt,
+            long lastSeq,
+            List<Frontier> latest,
+            SortedMap<String, Tombstones> tombstones,
+            @Nullable Map<Long, Frontier> reached)
             implements Command {}
 
     /** Keeps those of these stopped views that are free and shown from being leased, until they are woken. */

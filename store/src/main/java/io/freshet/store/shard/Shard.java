@@ -1,7 +1,6 @@
 package io.freshet.store.shard;
 
 import io.freshet.core.Frontier;
-import java.util.Map;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
 import io.freshet.storage.MapOwner;
@@ -11,6 +10,7 @@ import io.freshet.store.protocol.Legacy;
 import io.freshet.store.protocol.Result;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -224,7 +224,8 @@ public final class Shard implements MapOwner {
                 .distinct()
                 .toList();
         opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart, opening.parking);
-        return makeUpForLoss(Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), reopen.reached(), opening.floor);
+        return makeUpForLoss(
+                Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), reopen.reached(), opening.floor);
     }
 
     private Result vouch(Command.Vouch vouch) {
@@ -240,7 +241,8 @@ public final class Shard implements MapOwner {
     }
 
     /** Steps, drops and grants may have been forgotten too, up to this version. */
-    private Result makeUpForLoss(SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached, long version) {
+    private Result makeUpForLoss(
+            SortedMap<String, Tombstones> tombstones, @Nullable Map<Long, Frontier> reached, long version) {
         Objects.requireNonNullElse(reached, Map.<Long, Frontier>of()).forEach(directory::mayHaveReached);
         directory.inherit(new Legacy(List.of(), tombstones));
         leases.skipTokens(version);

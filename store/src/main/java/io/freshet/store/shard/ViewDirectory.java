@@ -108,7 +108,10 @@ public final class ViewDirectory {
     /** Whether the view is this shard's to show, and is as new as anything that its old home showed. */
     boolean mayShow(StoredView view, Moment moment) {
         Legacy.Departure past = inherited.get(view.id());
-        return !isArriving(view) && (past == null || moment.seq() >= past.version() || moment.frontier().equals(past.last()));
+        return !isArriving(view)
+                && (past == null
+                        || moment.seq() >= past.version()
+                        || moment.frontier().equals(past.last()));
     }
 
     /** Whether the declaration is later than the last. A deposed controller's may be behind in either respect. */
