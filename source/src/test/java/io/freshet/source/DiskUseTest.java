@@ -6,6 +6,7 @@ import io.freshet.core.KeyRange;
 import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +82,66 @@ class DiskUseTest {
         assertThat(isKept(source, first)).isEqualTo(kept);
         assertThat(isKept(source, last - 10)).isEqualTo(kept);
         assertThat(isKept(source, source.head() - 1)).isTrue();
+    }
+
+    /** A paused replica's link takes all of this without a sign of trouble. */
+    @ParameterizedTest
+    @CsvSource({"false, 4000", "false, 1000000000", "true, 4000"})
+    void theLogOutlastsEveryVoterWhileBothReplicasAreAway(boolean paused, int checkpointBytes) {
+        SimulatedSource source = new SimulatedSource(
+                1,
+                SCHEMA + "; " + Ledger.SCHEMA,
+                "source.window_bytes",
+                5000,
+                "consensus.checkpoint_bytes",
+                checkpointBytes,
+                "storage.memory_bytes",
+                20_000);
+        long first = source.load("accounts", 1, 10, id -> new long[] {id, id, id});
+        source.commit("INSERT INTO s.notes VALUES (0, '')");
+        tick(source, 3);
+        List<SimNode> replicas =
+                SimulatedSource.REPLICAS.stream().map(source.sim::node).toList();
+        replicas.forEach(paused ? SimNode::pause : SimNode::kill);
+        for (String name : SimulatedSource.VOTERS) {
+            for (int second = 0; second < 5; second++) {
+                source.commit("UPDATE s.notes SET body = repeat(md5('" + name + second + "'), 100)");
+                tick(source, 1);
+            }
+            SimNode voter = source.sim.node(name);
+            voter.kill();
+            if (name.endsWith("2")) {
+                voter.disk().wipe();
+            }
+            voter.restart();
+            source.sim.runUntil(() -> source.status(name).ready());
+        }
+        replicas.forEach(SimNode::restart);
+        tick(source, 3);
+
+        assertThat(LongStream.range(first, source.head())).allMatch(position -> isKept(source, position));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatCameBackWhileItsPeerWasAwayGetsThePastLater(boolean wiped) {
+        SimulatedSource source = new SimulatedSource(1, Ledger.SCHEMA, "source.window_bytes", 2000);
+        long first = source.load("accounts", 1, 10, id -> new long[] {id, id, id});
+        SimNode early = source.sim.node("s-r1");
+        SimNode late = source.sim.node("s-r2");
+        early.kill();
+        tick(source, 20);
+        late.kill();
+        if (wiped) {
+            early.disk().wipe();
+        }
+        early.restart();
+        tick(source, 20);
+        late.restart();
+        tick(source, 15);
+        late.kill();
+
+        assertThat(LongStream.range(first, source.head())).allMatch(position -> isKept(source, position));
     }
 
     private static boolean isKept(SimulatedSource source, long position) {

@@ -70,6 +70,7 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     @Override
     public void forEachMap(Consumer<SpillingMap> visitor) {
         tables.database().forEachMap(visitor);
+        visitor.accept(tables.window().overflow().entries());
     }
 
     @Override

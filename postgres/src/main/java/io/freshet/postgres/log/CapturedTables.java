@@ -48,7 +48,7 @@ final class CapturedTables {
     private @Nullable String stop;
 
     CapturedTables(Env env, Storage storage) {
-        this.window = new EntryWindow(env);
+        this.window = EntryWindow.ofVoter(env);
         this.housekeeper = new Housekeeper(env, storage, () -> database);
     }
 
@@ -81,7 +81,7 @@ final class CapturedTables {
     }
 
     Checkpoint checkpoint() {
-        DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT).after(window.tail());
+        DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT).after(window);
         Deque<byte[]> preface = new ArrayDeque<>(List.of(Preface.CODEC.encode(new Preface.V1(standing()))));
         return new Checkpoint() {
             @Override
@@ -132,7 +132,7 @@ final class CapturedTables {
                 install(loader.finish(), Check.notNull(standing, "the checkpoint's preface"));
                 // The latest entries would have those rows too.
                 if (!resolver.shortenOvergrownRows()) {
-                    window.restore(loader.tail());
+                    loader.restore(window);
                 }
             }
         };
@@ -178,6 +178,10 @@ final class CapturedTables {
                 origin = resume.origin();
                 invalid = misfitTable == null ? invalid : null;
                 misfitTable = null;
+                yield null;
+            }
+            case Command.Delivered(long sequence) -> {
+                window.overflow().onDelivered(sequence);
                 yield null;
             }
             case Command.Stop(String reason) -> {

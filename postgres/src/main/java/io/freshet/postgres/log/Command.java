@@ -96,4 +96,8 @@ public sealed interface Command {
     /** The server has lost what the log has. That stays so whatever it says later, until a {@link Replace}. */
     @Tag(14)
     record Stop(String reason) implements Command {}
+
+    /** A replica has synced the entries up to this sequence number, so the voters need not keep them. */
+    @Tag(20)
+    record Delivered(long sequence) implements Command {}
 }

@@ -10,7 +10,6 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
-import io.freshet.source.voter.FeedSession;
 import io.freshet.source.voter.Feeds;
 import io.freshet.source.wire.FeedProtocol;
 import java.util.ArrayDeque;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One leadership of a source's log: it takes the feeder's commands, feeds the replicas and answers probes. */
 public final class Intake {
-    private final Env env;
     private final ReplicatedGroup<Boolean> group;
     private final CapturedTables tables;
     private final Feeds feeds;
@@ -42,10 +40,10 @@ public final class Intake {
     private boolean stopped;
 
     Intake(Env env, ReplicatedGroup<Boolean> group, CapturedTables tables) {
-        this.env = env;
         this.group = group;
         this.tables = tables;
-        this.feeds = new Feeds(env, group.storage(), tables.window());
+        this.feeds = new Feeds(
+                env, group, tables.window(), sequence -> append(Command.CODEC.encode(new Command.Delivered(sequence))));
         this.verdicts = new Verdicts(tables.standing().head());
     }
 
@@ -146,14 +144,7 @@ public final class Intake {
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
-        FeedSession session = new FeedSession(
-                env,
-                link,
-                group,
-                tables.window(),
-                () -> new DatabaseImage(tables.database(), DatabaseImage.Purpose.COPY));
-        feeds.add(session);
-        return session;
+        return feeds.accept(link, () -> new DatabaseImage(tables.database(), DatabaseImage.Purpose.COPY));
     }
 
     Link.Listener<CaptureProtocol.Request> acceptClient(Link<CaptureProtocol.Reply> link) {

@@ -2,10 +2,13 @@ package io.freshet.source.log;
 
 import io.freshet.core.codec.Tag;
 
-/** Whether a source may have forgotten commits. */
+/** Whether a source may have forgotten commits, from the surest to the worst. */
 public enum Doubt {
     @Tag(1)
     NONE,
+    /** Unproven, but its log has all that its replicas have had. It takes requests, and keeps its new commits from them. */
+    @Tag(4)
+    WITNESSED,
     /** Most voters have restarted, perhaps on old copies of their folders. */
     @Tag(2)
     UNPROVEN,

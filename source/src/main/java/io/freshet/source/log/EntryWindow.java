@@ -3,6 +3,7 @@ package io.freshet.source.log;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.storage.SpillingMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +20,15 @@ public final class EntryWindow {
 
     private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private record Held(CommittedEntry entry, long addedNanos) {}
+    private static final long LEAST_NOTED_BYTES = 1 << 10;
+    private static final long MOST_UNNOTED_BYTES = 1 << 20;
+
+    /** @param end the size of all entries that have been added, up to this one */
+    private record Held(CommittedEntry entry, long addedNanos, long end) {}
 
     private final Env env;
     private final long maxBytes;
+    private final @Nullable Overflow overflow;
     private final List<@Nullable Held> entries = new ArrayList<>();
     /** The places before this one have been let go. */
     private int first;
@@ -30,15 +36,28 @@ public final class EntryWindow {
     private LogPoint base;
     private LogPoint last;
     private long bytes;
+    private long addedBytes;
     private int pins;
-    private @Nullable Overflow overflow;
 
-    public EntryWindow(Env env) {
+    private EntryWindow(Env env, @Nullable Overflow overflow) {
         this.env = env;
+        this.overflow = overflow;
         this.base = LogPoint.origin(env.config());
         this.last = base;
-
         this.maxBytes = env.config().get(ClusterSetting.SOURCE_WINDOW_BYTES);
+    }
+
+    public static EntryWindow ofReplica(Env env) {
+        return new EntryWindow(env, null);
+    }
+
+    /** A window whose {@link #overflow} counts as part of it. */
+    public static EntryWindow ofVoter(Env env) {
+        return new EntryWindow(env, new Overflow(env));
+    }
+
+    public Overflow overflow() {
+        return Check.notNull(overflow, "a voter's overflow");
     }
 
     /** Forgets every entry, and goes on after this point. */
@@ -48,12 +67,15 @@ public final class EntryWindow {
         bytes = 0;
         base = point;
         last = point;
+        if (overflow != null) {
+            overflow.restore(Overflow.Bounds.NONE, new SpillingMap());
+        }
     }
 
     /** The latest entries, as a checkpoint keeps them. */
     public record Tail(LogPoint base, List<CommittedEntry> entries) {}
 
-    /** The entries of the last few seconds, which replicas may not have synced yet. */
+    /** The entries that no replica is known to have synced, and in any case those of the last few seconds. */
     public Tail tail() {
         int start = entries.size();
         long now = env.nanoTime();
@@ -61,16 +83,12 @@ public final class EntryWindow {
                 start > first && size < maxBytes / 2 && now - held(start - 1).addedNanos() < MAX_AGE_NANOS; ) {
             size += held(--start).entry().byteSize();
         }
+        start = Math.min(start, first + Math.clamp(overflow().delivered() - base.sequence(), 0, entries.size() - first));
         return new Tail(
                 start == first ? base : held(start - 1).entry().point(),
                 IntStream.range(start, entries.size())
                         .mapToObj(index -> held(index).entry())
                         .toList());
-    }
-
-    public void restore(Tail tail) {
-        reset(tail.base());
-        tail.entries().forEach(this::add);
     }
 
     /** The point after the latest entry. */
@@ -81,7 +99,8 @@ public final class EntryWindow {
     public void add(CommittedEntry entry) {
         Check.that(entry.follows(last), "%s does not follow %s", entry.point(), last);
         long now = env.nanoTime();
-        entries.add(new Held(entry, now));
+        addedBytes += entry.byteSize();
+        entries.add(new Held(entry, now, addedBytes));
         last = entry.point();
         bytes += entry.byteSize();
         while (isDroppable(now - held(first).addedNanos())) {
@@ -89,12 +108,17 @@ public final class EntryWindow {
         }
     }
 
-    /** From now on the entries that are dropped go here, and count as part of the window. Null ends that. */
-    public void setOverflow(@Nullable Overflow next) {
-        if (overflow != null) {
-            overflow.close();
-        }
-        overflow = next;
+    /** Whether it would spare the voters enough to log that a replica has synced the entries up to this one. */
+    public boolean isWorthNoting(long synced) {
+        long noted = overflow().delivered();
+        return synced > noted
+                && (noted < base.sequence()
+                        || endOf(synced) - endOf(noted)
+                                >= Math.clamp(maxBytes / 8, LEAST_NOTED_BYTES, MOST_UNNOTED_BYTES));
+    }
+
+    private long endOf(long sequence) {
+        return sequence == base.sequence() ? addedBytes - bytes : heldAt(sequence).end();
     }
 
     /** From now on entries are dropped only for lack of room, until there has been an {@link #unpin} for each pin. */
@@ -159,7 +183,11 @@ public final class EntryWindow {
     }
 
     private CommittedEntry entryAt(long sequence) {
-        return held(first + (int) (sequence - base.sequence() - 1)).entry();
+        return heldAt(sequence).entry();
+    }
+
+    private Held heldAt(long sequence) {
+        return held(first + (int) (sequence - base.sequence() - 1));
     }
 
     private Held held(int index) {

@@ -88,13 +88,17 @@ public sealed interface LogEntry {
     @Tag(15)
     record Answered(long writer, long below, long[] open) implements LogEntry {}
 
-    /** From now on the source is this sure of its past. It takes requests only while there is no doubt. */
+    /** From now on the source is this sure of its past. See {@link Doubt}. */
     @Tag(16)
     record Doubting(Doubt doubt) implements LogEntry {}
 
     /** A retired table has no rows, and no change to it is on its way. It leaves the heap. */
     @Tag(17)
     record Archive(long tableId) implements LogEntry {}
+
+    /** A replica has synced the entries up to this sequence number, so the voters need not keep them. */
+    @Tag(18)
+    record Delivered(long sequence) implements LogEntry {}
 
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
@@ -118,7 +122,8 @@ public sealed interface LogEntry {
                     Bar _,
                     Answered _,
                     Doubting _,
-                    Archive _ -> this;
+                    Archive _,
+                    Delivered _ -> this;
         };
     }
 
@@ -141,7 +146,8 @@ public sealed interface LogEntry {
                     Bar _,
                     Answered _,
                     Doubting _,
-                    Archive _ -> before;
+                    Archive _,
+                    Delivered _ -> before;
         };
     }
 }

@@ -6,42 +6,69 @@ import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.storage.SpillingMap;
-import io.freshet.storage.Storage;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that leave a primary's {@link EntryWindow} while no replica keeps up, in a map that spills. Replicas keep one
+ * The entries that leave a voter's {@link EntryWindow} before any replica has synced them, in a map that spills. Replicas keep one
  * unbroken stretch of the log, so without these they would have to give up all that they have.
  */
 public final class Overflow {
     private static final Codec<CommittedEntry> CODEC = Codec.of(CommittedEntry.class);
 
+    /**
+     * What a checkpoint keeps beside the map.
+     *
+     * @param delivered by the log's word, some replica has synced the entries up to this sequence number
+     * @param base the point before the first entry, or null if there is none
+     */
+    public record Bounds(long delivered, @Nullable LogPoint base) {
+        public static final Bounds NONE = new Bounds(0, null);
+    }
+
     private final Env env;
-    private final Storage storage;
-    private final LongPredicate isFed;
-    private final Runnable unwatch;
     private SpillingMap entries = new SpillingMap();
-
-    /** The point before the first entry, or null if there is none. */
+    private long delivered;
     private @Nullable LogPoint base;
-
     private long sinceNanos;
     private boolean givenUp;
 
-    /** {@code isFed} says whether some replica that keeps up has had the entry with this sequence number. */
-    public Overflow(Env env, Storage storage, LongPredicate isFed) {
+    Overflow(Env env) {
         this.env = env;
-        this.storage = storage;
-        this.isFed = isFed;
-        this.unwatch = storage.watch(visitor -> visitor.accept(entries));
+    }
+
+    public SpillingMap entries() {
+        return entries;
+    }
+
+    public Bounds bounds() {
+        return new Bounds(delivered, base);
+    }
+
+    public void restore(Bounds saved, SpillingMap savedEntries) {
+        entries = savedEntries;
+        delivered = saved.delivered;
+        base = saved.base;
+        sinceNanos = env.nanoTime();
+        givenUp = false;
+    }
+
+    /** The log says that a replica has synced the entries up to this sequence number. */
+    public void onDelivered(long sequence) {
+        delivered = Math.max(delivered, sequence);
+        givenUp = false;
+        if (base != null && base.sequence() + entries.size() <= delivered) {
+            clear();
+        }
+    }
+
+    long delivered() {
+        return delivered;
     }
 
     /** Takes the entry that follows this point. */
     void add(LogPoint before, CommittedEntry entry) {
-        boolean fed = isFed.test(entry.point().sequence());
-        givenUp = !fed && (givenUp || isTooLong());
-        if (fed || givenUp) {
+        givenUp |= isTooLong();
+        if (entry.point().sequence() <= delivered || givenUp) {
             clear();
             return;
         }
@@ -50,7 +77,6 @@ public final class Overflow {
             sinceNanos = env.nanoTime();
         }
         entries.put(key(entry.point().sequence()), Slice.of(CODEC.encode(entry)));
-        storage.noteWritten(entry.byteSize());
     }
 
     boolean startsAt(LogPoint point) {
@@ -63,21 +89,16 @@ public final class Overflow {
         return entry == null ? null : CODEC.decode(entry.toBytes());
     }
 
-    void close() {
-        clear();
-        unwatch.run();
-    }
-
     /** It gives way long before writes would be refused for want of its room. */
     private boolean isTooLong() {
+        if (base == null) {
+            return false;
+        }
         long reserve = env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES);
-        return base != null
-                && (env.nanoTime() - sinceNanos
-                                > env.config()
-                                        .get(ClusterSetting.SOURCE_RETENTION)
-                                        .toNanos()
-                        || entries.byteSize() > env.config().get(ClusterSetting.SOURCE_RETENTION_BYTES)
-                        || env.disk().freeBytes() < 2 * reserve + entries.byteSize());
+        return env.nanoTime() - sinceNanos
+                        > env.config().get(ClusterSetting.SOURCE_RETENTION).toNanos()
+                || entries.byteSize() > env.config().get(ClusterSetting.SOURCE_RETENTION_BYTES)
+                || env.disk().freeBytes() < 2 * reserve + entries.byteSize();
     }
 
     private void clear() {

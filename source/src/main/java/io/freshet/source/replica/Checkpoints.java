@@ -38,7 +38,6 @@ final class Checkpoints {
     private long savedSequence;
 
     private long logBytesAtLast;
-    private long logBytesAtSync;
     private boolean holdsDroppedFiles;
     private @Nullable Writer writer;
 
@@ -84,11 +83,6 @@ final class Checkpoints {
 
     /** The same, while readers need the log after a position. */
     void keepUp(Database database, long neededAfter) {
-        // After a loss of power the primary has only its last few seconds to make up for what was not synced.
-        if (log.bytesAdded() > logBytesAtSync) {
-            logBytesAtSync = log.bytesAdded();
-            log.sync(() -> {});
-        }
         ReplicaLog.Mark start = retention.firstWanted(database.point().sequence(), neededAfter);
         boolean inTheWay = start.sequence() > savedSequence;
         if (savedSequence != NO_CHECKPOINT) {

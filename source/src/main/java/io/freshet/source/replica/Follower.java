@@ -5,6 +5,7 @@ import io.freshet.core.Check;
 import io.freshet.core.Heap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogPoint;
@@ -20,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the committed log from the primary. The primary has only its last seconds, so a replica that is further behind
+ * Fetches the committed log from the primary. The primary has only its last seconds, and what no replica has yet, so a replica that is further behind
  * gets the rest from another replica, and only failing that starts over from an image, under which it puts the past that another replica keeps.
  * Where there are many replicas, the later ones follow a {@link Relay} instead for as long as that works.
  */
@@ -35,13 +36,22 @@ final class Follower {
     private final Replica replica;
     private final List<String> voters;
 
+    /** Under a burst the voters hear of a sync long before their windows overflow. */
+    private final long maxUnsyncedBytes;
+
     private LeaderLink<FeedProtocol.Request, FeedProtocol.Reply> primary;
     private List<String> peers = List.of();
     private @Nullable Relay relay;
     private @Nullable Backfill backfill;
     private @Nullable DatabaseLoader copy;
+    private @Nullable PastSearch search;
     private boolean waitingForDisk;
     private boolean fetchingPast;
+    private long logBytesAtSync;
+    private boolean syncing;
+
+    /** The furthest point that it has ever had, once it knows that. It stays when the log is given up. */
+    private @Nullable LogPoint witnessed;
 
     Follower(Env env, ReplicaLog log, Replica replica) {
         String source = Check.notNull(env.self().source(), "the replica's source");
@@ -49,7 +59,7 @@ final class Follower {
         this.log = log;
         this.replica = replica;
         this.voters = env.config().sourceVoters(source);
-
+        this.maxUnsyncedBytes = env.config().get(ClusterSetting.SOURCE_WINDOW_BYTES) / 8;
         this.primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
         env.every(RELAY_RETRY, this::seekRelay);
     }
@@ -88,15 +98,66 @@ final class Follower {
 
     /** Replaces the log up to the database with another replica's. If none gives any, it stays as it is. */
     void mendPast() {
+        findPeers();
+        mendPastFromPeers();
+    }
+
+    private void mendPastFromPeers() {
         disconnect();
         replica.suspend();
-        findPeers();
         fetchPast(replica.database(), 0);
+    }
+
+    private boolean takePastOf(String peer) {
+        if (!isFed() || replica.readable() < 0) {
+            return false;
+        }
+        LOG.info("Fetching the kept log from {}, which was away before", peer);
+        peers = List.of(peer);
+        mendPastFromPeers();
+        return true;
+    }
+
+    private void searchForPast() {
+        findPeers();
+        search = new PastSearch(env, log, peers, this::takePastOf);
+    }
+
+    private void endSearch() {
+        if (search != null) {
+            search.end();
+            search = null;
+        }
     }
 
     /** Whether the log is being written anew from its start, so that it does not end at the database. */
     boolean isFetchingPast() {
         return fetchingPast;
+    }
+
+    /** Syncs the log, and tells the primary. The voters keep every entry until some replica has done so. */
+    void syncAndReport() {
+        if (syncing) {
+            return;
+        }
+        FeedProtocol.Synced report = new FeedProtocol.Synced(log.received().sequence());
+        if (log.bytesAdded() == logBytesAtSync) {
+            tell(report);
+            return;
+        }
+        logBytesAtSync = log.bytesAdded();
+        syncing = true;
+        log.sync(() -> {
+            syncing = false;
+            tell(report);
+        });
+    }
+
+    /** While a peer that is away may have a past that this log lacks, the voters must keep what that peer lacks. */
+    private void tell(FeedProtocol.Synced report) {
+        if (search == null || search.isOver()) {
+            primary.send(report);
+        }
     }
 
     private void disconnect() {
@@ -150,6 +211,7 @@ final class Follower {
                     log.received().sequence());
             // The old tables go first, so that the heap need not hold both.
             replica.replaceWith(Replica.emptyDatabase(env));
+            endSearch();
             copy = new DatabaseLoader(Database.Use.REPLICA);
         }
     }
@@ -162,12 +224,16 @@ final class Follower {
                 replica.goOnFrom(copied);
             } else {
                 replica.replaceWith(copied);
+                if (search == null) {
+                    searchForPast();
+                }
             }
             restart();
             return;
         }
         var _ = new PastFetch(env, log, peers.get(peer), copied.point(), reached -> {
             if (reached) {
+                endSearch();
                 replica.goOnFrom(copied);
                 restart();
             } else {
@@ -185,7 +251,14 @@ final class Follower {
     }
 
     private void receive(List<CommittedEntry> entries, boolean vouched) {
+        boolean isFurthest = log.received().equals(witnessed);
         replica.receive(entries, vouched);
+        if (isFurthest) {
+            witnessed = log.received();
+        }
+        if (log.bytesAdded() - logBytesAtSync > maxUnsyncedBytes) {
+            syncAndReport();
+        }
         if (!waitingForDisk && log.bytesWaitingForDisk() > MAX_DISK_BACKLOG_BYTES) {
             setWaitingForDisk(true);
             log.sync(() -> setWaitingForDisk(false));
@@ -216,6 +289,9 @@ final class Follower {
         @Override
         public void onConnected(String leader) {
             endBackfill();
+            if (witnessed != null) {
+                primary.send(new FeedProtocol.Witness(witnessed));
+            }
             follow();
         }
 
@@ -223,8 +299,10 @@ final class Follower {
         public void onMessage(FeedProtocol.Reply reply) {
             switch (reply) {
                 case FeedProtocol.Entries entries -> receive(entries.entries(), true);
+                case FeedProtocol.Level _ -> witnessed = log.received();
                 case FeedProtocol.Unavailable _ -> startBackfill();
-                case FeedProtocol.Ages _ -> throw new IllegalStateException("the primary was not asked for its past");
+                case FeedProtocol.Ages _, FeedProtocol.Kept _ ->
+                    throw new IllegalStateException("the primary was not asked for its past");
                 case FeedProtocol.ImagePart part -> receive(part);
                 case FeedProtocol.ImageEnd _ -> {
                     Database copied = Check.notNull(copy, "the copy").finish();

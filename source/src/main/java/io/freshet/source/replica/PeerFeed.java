@@ -33,9 +33,12 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
             case FeedProtocol.Tail tail -> tail.from();
             // Only the sequence number of this is used.
             case FeedProtocol.Past _ -> new LogPoint(log.marks().getFirst().sequence(), 0, 0);
-            case FeedProtocol.Copy _ -> null;
+            case FeedProtocol.Copy _, FeedProtocol.Synced _, FeedProtocol.Witness _, FeedProtocol.Extent _ -> null;
         };
-        if (sent != null && vouchedFor.getAsBoolean()) {
+        if (request instanceof FeedProtocol.Extent && vouchedFor.getAsBoolean()) {
+            link.send(new FeedProtocol.Kept(
+                    log.marks().getFirst().head(), log.received().sequence()));
+        } else if (sent != null && vouchedFor.getAsBoolean()) {
             if (request instanceof FeedProtocol.Past) {
                 link.send(new FeedProtocol.Ages(log.marks().stream()
                         .map(mark -> new FeedProtocol.Age(mark.sequence(), log.nowMicros() - mark.wallMicros()))

@@ -192,7 +192,11 @@ public final class Replica {
     }
 
     private void keepUp() {
-        if (recopy != null || follower == null || follower.isFetchingPast()) {
+        if (follower == null || follower.isFetchingPast()) {
+            return;
+        }
+        follower.syncAndReport();
+        if (recopy != null) {
             return;
         }
         checkpoints.keepUp(database, readers.neededAfter());

@@ -57,7 +57,7 @@ final class ReplicaLog {
         this.storage = storage;
         this.env = env;
         this.segments = SegmentLog.openCompressing(env, "log", SEGMENT_BYTES, COMPRESSED_FROM_BYTES);
-        this.window = new EntryWindow(env);
+        this.window = EntryWindow.ofReplica(env);
         this.pages = new SharedPages(env, this::readPage);
         this.clockOffsetMicros = env.wallMicros() - TimeUnit.NANOSECONDS.toMicros(env.nanoTime());
     }

@@ -31,6 +31,7 @@ public final class Database implements MapOwner {
     long firstPiece;
 
     Doubt doubt = Doubt.NONE;
+    boolean hasUncheckedCommits;
     Archive archive = new Archive(new SpillingMap());
 
     /** What the state is for. */
@@ -89,6 +90,11 @@ public final class Database implements MapOwner {
         return doubt;
     }
 
+    /** Whether it has taken requests during the present doubt, so that positions which moments name may mean other commits. */
+    public boolean hasUncheckedCommits() {
+        return hasUncheckedCommits;
+    }
+
     /** About how many bytes the rows take. */
     public long byteSize() {
         return tables.values().stream().mapToLong(Table::byteSize).sum();
@@ -140,8 +146,11 @@ public final class Database implements MapOwner {
                 archive.add(table(tableId));
                 tables.remove(tableId);
             }
-            case LogEntry.Doubting doubting -> doubt = doubting.doubt();
-            case LogEntry.SparseCommits _, LogEntry.Fill _ -> {}
+            case LogEntry.Doubting doubting -> {
+                doubt = doubting.doubt();
+                hasUncheckedCommits = doubt == Doubt.WITNESSED || (hasUncheckedCommits && doubt != Doubt.NONE);
+            }
+            case LogEntry.SparseCommits _, LogEntry.Fill _, LogEntry.Delivered _ -> {}
             case LogEntry.Forget forget -> {
                 tables.remove(forget.tableId());
                 staged.remove(forget.tableId());

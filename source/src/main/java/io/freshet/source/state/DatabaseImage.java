@@ -59,11 +59,15 @@ public final class DatabaseImage implements Checkpoint {
                 staged,
                 database.receipts().all(),
                 database.receipts().fates().image(),
-                database.doubt()));
+                database.doubt(),
+                database.hasUncheckedCommits()));
     }
 
     /** Adds the entries that led up to it, so that a voter which starts from it can still feed a replica that lacks them. */
-    public DatabaseImage after(EntryWindow.Tail tail) {
+    public DatabaseImage after(EntryWindow window) {
+        first.add(new ImagePiece.Undelivered(window.overflow().bounds()));
+        add(new ImagePiece.Overflowed(), window.overflow().entries());
+        EntryWindow.Tail tail = window.tail();
         List<CommittedEntry> part = new ArrayList<>();
         long bytes = 0;
         for (CommittedEntry entry : tail.entries()) {

@@ -9,6 +9,7 @@ import io.freshet.source.log.Doubt;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
+import io.freshet.source.log.Overflow;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.MapPiece;
 import io.freshet.storage.SpillingMap;
@@ -17,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +27,7 @@ public final class DatabaseLoader implements MapOwner {
     private final Map<ImagePiece.MapName, SpillingMap> maps = new LinkedHashMap<>();
     private final List<CommittedEntry> recent = new ArrayList<>();
     private @Nullable LogPoint recentBase;
+    private Overflow.Bounds overflow = Overflow.Bounds.NONE;
     private List<DiskMap> onDisk = List.of();
     private ImagePiece.@Nullable Header header;
 
@@ -53,6 +54,7 @@ public final class DatabaseLoader implements MapOwner {
                 recentBase = part.base();
                 recent.addAll(part.entries());
             }
+            case ImagePiece.Undelivered(Overflow.Bounds bounds) -> overflow = bounds;
             case ImagePiece.OfMap(ImagePiece.MapName name, MapPiece part) ->
                 map(name).load(part, onDisk);
             case ImagePiece.Rows(long tableId, boolean staged, byte[] entries) ->
@@ -67,7 +69,7 @@ public final class DatabaseLoader implements MapOwner {
     }
 
     /** This loader as the end of a checkpoint, which hands on the database when it has finished. */
-    public Restore then(BiConsumer<Database, EntryWindow.Tail> install) {
+    public Restore then(Consumer<Database> install) {
         DatabaseLoader loader = this;
         return new Restore() {
             @Override
@@ -87,17 +89,17 @@ public final class DatabaseLoader implements MapOwner {
 
             @Override
             public void finish() {
-                install.accept(loader.finish(), loader.tail());
+                install.accept(loader.finish());
             }
         };
     }
 
-    /** The entries that led up to the database, if the image has any. */
-    public EntryWindow.Tail tail() {
-        return new EntryWindow.Tail(
-                Objects.requireNonNullElse(
-                        recentBase, Check.notNull(header, "the image's header").point()),
-                recent);
+    /** Gives a voter's window the entries that led up to the database, if the image has any. */
+    public void restore(EntryWindow window) {
+        window.reset(Objects.requireNonNullElse(
+                recentBase, Check.notNull(header, "the image's header").point()));
+        window.overflow().restore(overflow, map(new ImagePiece.Overflowed()));
+        recent.forEach(window::add);
     }
 
     /** The database, once every piece has been given. Some of its indexes may be yet to be built. */
@@ -106,6 +108,7 @@ public final class DatabaseLoader implements MapOwner {
         Database database = new Database(use, saved.point());
         database.firstPiece = saved.firstPiece();
         database.doubt = Objects.requireNonNullElse(saved.doubt(), Doubt.NONE);
+        database.hasUncheckedCommits = Boolean.TRUE.equals(saved.hasUncheckedCommits());
         if (use == Database.Use.VOTER) {
             database.receipts().load(saved.receipts(), saved.fates());
         }

@@ -8,6 +8,7 @@ import io.freshet.source.log.Doubt;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
+import io.freshet.source.log.Overflow;
 import io.freshet.storage.MapPiece;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ sealed interface ImagePiece {
             List<StagedHeader> staged,
             List<Receipts.Issued> receipts,
             Fates.@Nullable Image fates,
-            @Nullable Doubt doubt)
+            @Nullable Doubt doubt,
+            @Nullable Boolean hasUncheckedCommits)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */
@@ -39,6 +41,10 @@ sealed interface ImagePiece {
 
     @Tag(3)
     record OfMap(MapName map, MapPiece piece) implements ImagePiece {}
+
+    /** Where a voter's {@link Overflowed} entries begin. */
+    @Tag(5)
+    record Undelivered(Overflow.Bounds bounds) implements ImagePiece {}
 
     /** One of the database's maps. */
     sealed interface MapName {}
@@ -55,6 +61,9 @@ sealed interface ImagePiece {
 
     @Tag(4)
     record Archived() implements MapName {}
+
+    @Tag(5)
+    record Overflowed() implements MapName {}
 
     /** Version 2's entries of a table, or of the overlay that is staged for it. */
     @Tag(4)

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * Keeps a source that may have forgotten commits from answering, and from using their positions again. Voters can't tell
  * that most of their folders are old, so after they have restarted the controller's bookmark decides. The doubt is logged,
  * since the group's own {@link ReplicatedGroup#memory} ends with its next command.
+ *
+ * <p>If the controller is away, the replicas' word is enough to take requests: clients have seen nothing through a view that
+ * they lack. A moment may still name more, so the new commits reach no replica until the controller has made its check.
  */
 final class Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
@@ -30,31 +33,47 @@ final class Continuity {
     /** As long as a writer waits for a leader. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** How long the controller has before the replicas' word is taken. */
+    private static final Duration HEAD_START = Duration.ofSeconds(1);
+
     private static final Duration SETTLING_PERIOD = Duration.ofMillis(500);
 
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;
     private final Proposer proposer;
+    private final Feeds feeds;
+    private final long startNanos;
     private final Timer patience;
     private final Timer settling;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Doubt doubt;
     private @Nullable SqlError refusal;
     private long checks;
+    private boolean tookWitnesses;
 
     /** Make it before anything else is proposed. */
-    Continuity(Env env, ReplicatedGroup<LogPoint> group, Database database, Proposer proposer) {
+    Continuity(Env env, ReplicatedGroup<LogPoint> group, Database database, Proposer proposer, Feeds feeds) {
         this.env = env;
         this.group = group;
         this.proposer = proposer;
+        this.feeds = feeds;
+        this.startNanos = env.nanoTime();
         this.doubt = database.doubt();
         Doubt own = ownDoubt();
         if (own.compareTo(doubt) > 0) {
             doubt = own;
             proposer.propose(new LogEntry.Doubting(own));
         }
+        if (isSure()) {
+            feeds.endDoubt();
+        } else if (database.hasUncheckedCommits()) {
+            feeds.withhold();
+        }
         this.patience = env.schedule(PATIENCE, this::losePatience);
-        this.settling = env.every(SETTLING_PERIOD, this::settle);
+        this.settling = env.every(SETTLING_PERIOD, () -> {
+            askWitnesses();
+            settle();
+        });
     }
 
     private Doubt ownDoubt() {
@@ -69,13 +88,17 @@ final class Continuity {
         return doubt == Doubt.NONE;
     }
 
+    boolean takesRequests() {
+        return isSure() || doubt == Doubt.WITNESSED;
+    }
+
     /** Why requests fail, once waiting for the doubt to end is no use. */
     @Nullable
     SqlError refusal() {
         return refusal;
     }
 
-    /** Calls back once, when the doubt has ended or there is a new {@link #refusal}. */
+    /** Calls back once, when the doubt has lessened or there is a new {@link #refusal}. */
     void await(Runnable retry) {
         waiting.add(retry);
     }
@@ -102,9 +125,8 @@ final class Continuity {
             }
             proposer.proposeLast(new LogEntry.Doubting(Doubt.NONE), () -> {
                 if (check == checks) {
-                    doubt = Doubt.NONE;
-                    refusal = null;
-                    release();
+                    feeds.endDoubt();
+                    goOn(Doubt.NONE);
                     continues.accept(true);
                 }
             });
@@ -126,16 +148,45 @@ final class Continuity {
 
     /** On an idle source, voters that came back one after another would otherwise count as having come back together. */
     private void settle() {
-        if (isSure() && group.memory() == ReplicatedGroup.Memory.UNBROKEN) {
-            proposer.proposeLast(new LogEntry.Doubting(Doubt.NONE), () -> {});
+        if (mayRepeatItself() && group.memory() == ReplicatedGroup.Memory.UNBROKEN) {
+            proposer.proposeLast(new LogEntry.Doubting(doubt), () -> {});
         }
     }
 
+    /** While the controller's check is on its way, what is logged behind it must not take it back. */
+    private boolean mayRepeatItself() {
+        return isSure() || (doubt == Doubt.WITNESSED && checks == 0);
+    }
+
+    private void askWitnesses() {
+        if (doubt != Doubt.UNPROVEN
+                || checks > 0
+                || tookWitnesses
+                || env.nanoTime() - startNanos < HEAD_START.toNanos()
+                || !feeds.isWitnessed()) {
+            return;
+        }
+        LOG.info("The controller is away, and the replicas know of no lost commit. This source takes requests again.");
+        tookWitnesses = true;
+        feeds.withhold();
+        proposer.proposeLast(new LogEntry.Doubting(Doubt.WITNESSED), () -> {
+            if (checks == 0) {
+                goOn(Doubt.WITNESSED);
+            }
+        });
+    }
+
+    private void goOn(Doubt left) {
+        doubt = left;
+        refusal = null;
+        release();
+    }
+
     private void losePatience() {
-        if (!isSure() && refusal == null) {
+        if (!takesRequests() && refusal == null) {
             refuse(
                     "waits for the controller",
-                    "Most of its voters have restarted, and only the controller can tell that their disks forgot nothing.");
+                    "Most of its voters have restarted, and its replicas can't vouch that their disks forgot nothing.");
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica the committed entries, or an image of the state if it asks for one. */
-public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
+final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     /** A replica asks its peers for their past before it comes back for what follows the copy. */
     private static final Duration PIN_AFTER_COPY = Duration.ofSeconds(10);
 
@@ -24,19 +24,26 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private final ReplicatedGroup<?> group;
     private final EntryWindow window;
     private final Supplier<DatabaseImage> images;
+    private final Feeds feeds;
     /** Where the replica's log will stand after what has been sent, while it is following. */
     private @Nullable LogPoint sent;
 
     private @Nullable DatabaseImage copying;
     private boolean encoding;
+
+    /** Whether this node is known to have led since the replica began to follow, and has yet to tell it that it is level. */
+    private boolean owesLevel;
+
     private boolean closed;
 
-    public FeedSession(
+    FeedSession(
             Env env,
             Link<FeedProtocol.Reply> link,
             ReplicatedGroup<?> group,
             EntryWindow window,
-            Supplier<DatabaseImage> images) {
+            Supplier<DatabaseImage> images,
+            Feeds feeds) {
+        this.feeds = feeds;
         this.env = env;
         this.link = link;
         this.group = group;
@@ -48,17 +55,29 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
         return closed;
     }
 
-    /** Whether the replica has this entry, as far as can be told here. What a full link was given may never arrive. */
-    boolean hasDelivered(long sequence) {
-        return sent != null && sent.sequence() >= sequence && link.isWritable();
+    void close() {
+        link.close();
+        onClosed();
     }
 
     @Override
     public void onMessage(FeedProtocol.Request request) {
+        if (request instanceof FeedProtocol.Witness(LogPoint furthest)) {
+            feeds.onWitness(link.peer(), furthest);
+        }
+        if (feeds.isWithheld()) {
+            return;
+        }
         switch (request) {
+            case FeedProtocol.Witness _ -> {}
+            case FeedProtocol.Synced(long sequence) -> {
+                if (sent != null && sequence <= sent.sequence()) {
+                    feeds.onSynced(sequence);
+                }
+            }
             case FeedProtocol.Follow follow -> follow(follow.from());
             case FeedProtocol.Tail tail -> follow(tail.from());
-            case FeedProtocol.Past _ -> refuse();
+            case FeedProtocol.Past _, FeedProtocol.Extent _ -> refuse();
             case FeedProtocol.Copy _ -> {
                 copying = images.get();
                 window.pin();
@@ -81,6 +100,9 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     }
 
     void sendEntries() {
+        if (feeds.isWithheld()) {
+            return;
+        }
         while (sent != null && !sent.equals(window.last()) && link.isWritable()) {
             if (!window.continuesFrom(sent)) {
                 refuse();
@@ -90,6 +112,10 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
             sent = entries.getLast().point();
             link.send(new FeedProtocol.Entries(entries));
         }
+        if (owesLevel && feeds.isUndoubted() && window.last().equals(sent)) {
+            owesLevel = false;
+            link.send(new FeedProtocol.Level());
+        }
     }
 
     private void follow(LogPoint from) {
@@ -97,6 +123,10 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
             sent = from;
             link.send(new FeedProtocol.Entries(List.of()));
             sendEntries();
+            group.readBarrier(leading -> {
+                owesLevel = leading;
+                sendEntries();
+            });
         } else {
             refuse();
         }

@@ -21,10 +21,8 @@ import java.util.function.Consumer;
 
 /** One leadership of a source. Nothing in it outlives that. */
 final class Primary {
-    private final Env env;
     private final ReplicatedGroup<LogPoint> group;
     private final Database database;
-    private final EntryWindow window;
     private final Acknowledgements acknowledgements;
     private final Proposer proposer;
     private final Continuity continuity;
@@ -34,16 +32,14 @@ final class Primary {
     private final TimeSlice slice;
 
     Primary(Env env, ReplicatedGroup<LogPoint> group, Database database, EntryWindow window) {
-        this.env = env;
         this.group = group;
         this.database = database;
-        this.window = window;
         this.slice = new TimeSlice(env);
-        this.feeds = new Feeds(env, group.storage(), window);
         // An earlier primary may have acknowledged any entry that this one inherited.
         this.acknowledgements = new Acknowledgements(env, database.point().head());
         this.proposer = new Proposer(env, group, database, acknowledgements);
-        this.continuity = new Continuity(env, group, database, proposer);
+        this.feeds = new Feeds(env, group, window, sequence -> proposer.propose(new LogEntry.Delivered(sequence)));
+        this.continuity = new Continuity(env, group, database, proposer, feeds);
         this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, continuity, slice);
         if (database.firstPiece() != 0) {
             proposer.propose(new LogEntry.Discard());
@@ -64,10 +60,7 @@ final class Primary {
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
-        FeedSession session =
-                new FeedSession(env, link, group, window, () -> committedImage(DatabaseImage.Purpose.COPY));
-        feeds.add(session);
-        return session;
+        return feeds.accept(link, () -> committedImage(DatabaseImage.Purpose.COPY));
     }
 
     /** One of this primary's proposals has been applied to the database. */
@@ -100,7 +93,7 @@ final class Primary {
     }
 
     private void summarize(Consumer<SourceProbe.Summary> answer) {
-        if (!continuity.isSure()) {
+        if (!continuity.takesRequests()) {
             if (continuity.refusal() == null) {
                 continuity.await(() -> summarize(answer));
             }

@@ -166,7 +166,7 @@ final class Scheduler {
     }
 
     void decide(WriterProtocol.Decide question, Consumer<Fate> answer) {
-        if (continuity.isSure()) {
+        if (continuity.takesRequests()) {
             clearance.decide(question.transaction(), question.bars(), answer);
         } else {
             continuity.await(() -> decide(question, answer));
@@ -210,7 +210,7 @@ final class Scheduler {
         if (submission.session().isClosed()) {
             return;
         }
-        if (!continuity.isSure()) {
+        if (!continuity.takesRequests()) {
             holdInDoubt(submission);
         } else if (lane.isSealing() || clearance.isDeciding(submission)) {
             parked.add(submission);

@@ -43,7 +43,7 @@ public final class Voter implements StateMachine<LogPoint> {
     public Voter(Env env) {
         this.env = env;
         this.database = emptyDatabase(env);
-        this.window = new EntryWindow(env);
+        this.window = EntryWindow.ofVoter(env);
         this.group = ReplicatedGroup.start(env, this);
         this.housekeeper = new Housekeeper(env, group.storage(), () -> database);
         group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
@@ -61,6 +61,9 @@ public final class Voter implements StateMachine<LogPoint> {
         LogEntry entry = COMMANDS.decode(command);
         LogPoint before = database.point();
         CommittedEntry committed = new CommittedEntry(before.lineage(), before.after(entry, command), entry);
+        if (entry instanceof LogEntry.Delivered(long sequence)) {
+            window.overflow().onDelivered(sequence);
+        }
         window.add(committed.withoutReceipts());
         if (primary == null) {
             database.apply(committed);
@@ -76,12 +79,13 @@ public final class Voter implements StateMachine<LogPoint> {
     public Checkpoint checkpoint() {
         DatabaseImage.Purpose purpose = DatabaseImage.Purpose.CHECKPOINT;
         return (primary == null ? new DatabaseImage(database, purpose) : primary.committedImage(purpose))
-                .after(window.tail());
+                .after(window);
     }
 
     @Override
     public void forEachMap(Consumer<SpillingMap> visitor) {
         database.forEachMap(visitor);
+        visitor.accept(window.overflow().entries());
         if (primary != null) {
             primary.forEachMap(visitor);
         }
@@ -92,7 +96,12 @@ public final class Voter implements StateMachine<LogPoint> {
         // The old tables go first, so that the heap need not hold both.
         database = emptyDatabase(env);
         window.reset(database.point());
-        return new DatabaseLoader(Database.Use.VOTER).then(this::install);
+        DatabaseLoader loader = new DatabaseLoader(Database.Use.VOTER);
+        return loader.then(restored -> {
+            database = restored;
+            loader.restore(window);
+            housekeeper.wake();
+        });
     }
 
     @Override
@@ -108,12 +117,6 @@ public final class Voter implements StateMachine<LogPoint> {
 
     private static Database emptyDatabase(Env env) {
         return new Database(Database.Use.VOTER, LogPoint.origin(env.config()));
-    }
-
-    private void install(Database restored, EntryWindow.Tail tail) {
-        database = restored;
-        window.restore(tail);
-        housekeeper.wake();
     }
 
     private Primary primary() {

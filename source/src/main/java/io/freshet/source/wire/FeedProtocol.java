@@ -37,6 +37,18 @@ public final class FeedProtocol {
     @Tag(4)
     public record Past() implements Request {}
 
+    /** Tells the primary that the replica's disk has the entries up to this sequence number. */
+    @Tag(5)
+    public record Synced(long sequence) implements Request {}
+
+    /** Tells a new primary that the replica has never had an entry beyond this point, whatever its disk may have forgotten. */
+    @Tag(6)
+    public record Witness(LogPoint point) implements Request {}
+
+    /** Asks a replica how much log it has {@link Kept}. */
+    @Tag(7)
+    public record Extent() implements Request {}
+
     /** What a feeder sends. */
     public sealed interface Reply {}
 
@@ -57,6 +69,14 @@ public final class FeedProtocol {
     /** Comes first in the answer to {@link Past}, oldest first. */
     @Tag(5)
     public record Ages(List<Age> ages) implements Reply {}
+
+    /** The replica now has all that was committed when it began to follow, so it can be a {@link Witness} from here on. */
+    @Tag(6)
+    public record Level() implements Reply {}
+
+    /** A replica has the commits after this position, in the entries up to this sequence number. */
+    @Tag(7)
+    public record Kept(long afterPosition, long lastSequence) implements Reply {}
 
     /** How long the feeder has had the entries up to a sequence number, at least. */
     public record Age(long sequence, long micros) {}
