@@ -34,7 +34,7 @@ public interface ReplicatedGroup<R> {
 
     /** How far a group can tell that it has forgotten nothing. */
     enum Memory {
-        /** Every member has seen a command committed since it started. */
+        /** As {@link #UNBROKEN}, and every member that follows this leader has seen a command committed since it started. */
         SETTLED,
         /** Most members have run throughout. The others count as restarted until they see a command committed. */
         UNBROKEN,

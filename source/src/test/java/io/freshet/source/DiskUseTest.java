@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.KeyRange;
 import io.freshet.sim.SimNode;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.DatabaseImage;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +145,24 @@ class DiskUseTest {
         late.kill();
 
         assertThat(LongStream.range(first, source.head())).allMatch(position -> isKept(source, position));
+    }
+
+    @Test
+    void anIdleSourceLogsNothingForAVoterThatWentAgainAsSoonAsItWasBack() {
+        SimulatedSource source = new SimulatedSource(1, Ledger.SCHEMA);
+        source.sim.runFor(Duration.ofSeconds(2));
+        String primary = source.primary();
+        SimNode follower = source.sim.node(primary.equals("s-1") ? "s-2" : "s-1");
+        Supplier<LogPoint> end = () -> ((DatabaseImage) source.voter(primary).checkpoint()).point();
+        for (int millis = 10; millis < 500; millis *= 2) {
+            follower.restart();
+            source.sim.runFor(Duration.ofMillis(millis));
+            follower.kill();
+            source.sim.runFor(Duration.ofSeconds(3));
+            LogPoint before = end.get();
+            source.sim.runFor(Duration.ofSeconds(2));
+            assertThat(end.get()).isEqualTo(before);
+        }
     }
 
     private static boolean isKept(SimulatedSource source, long position) {

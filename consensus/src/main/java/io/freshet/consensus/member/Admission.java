@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Everything that a member waits for before it takes part: the agreement on a history, and then the rejoin rule. */
 final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final long SILENCE_NANOS = 1_000_000_000;
 
     private final Env env;
     private final OwnFolder folder;
@@ -33,10 +34,12 @@ final class Admission {
 
     private final List<GoOnWithout> orders = new ArrayList<>();
     private boolean identified;
+    private long restartedEchoNanos;
 
     /** {@code onIdentified} is called once, when the folder may be read. */
     Admission(Env env, OwnFolder folder, Peers peers, Rejoin rejoin, Runnable onIdentified) {
         this.env = env;
+        this.restartedEchoNanos = env.nanoTime();
         this.folder = folder;
         this.peers = peers;
         this.rejoin = rejoin;
@@ -148,10 +151,18 @@ final class Admission {
             return ReplicatedGroup.Memory.LOST;
         }
         int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
-        if (unproven == 0) {
-            return ReplicatedGroup.Memory.SETTLED;
+        if (2 * unproven > members) {
+            return ReplicatedGroup.Memory.UNPROVEN;
         }
-        return 2 * unproven > members ? ReplicatedGroup.Memory.UNPROVEN : ReplicatedGroup.Memory.UNBROKEN;
+        return folder.isRestarted() || (unproven > 0 && env.nanoTime() - restartedEchoNanos < SILENCE_NANOS)
+                ? ReplicatedGroup.Memory.UNBROKEN
+                : ReplicatedGroup.Memory.SETTLED;
+    }
+
+    void onEcho(String follower) {
+        if (restarted.contains(follower)) {
+            restartedEchoNanos = env.nanoTime();
+        }
     }
 
     String waitingFor() {

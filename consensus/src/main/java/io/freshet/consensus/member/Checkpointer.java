@@ -10,6 +10,7 @@ import io.freshet.consensus.storage.Reigns;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -168,6 +169,11 @@ final class Checkpointer {
         private final Stretch covered;
         private final long lastBytes;
 
+        /** A nearly full disk needs checkpoints to free its log, so one may use half of what is left. */
+        private final long leastFreeBytes = Math.min(
+                env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2,
+                env.disk().freeBytes() / 2);
+
         Writer(Checkpoint source, LogPosition position, Stretch covered, long lastBytes) {
             this.source = source;
             this.position = position;
@@ -177,8 +183,7 @@ final class Checkpointer {
 
         void next() {
             if (paused) {
-                source.close();
-                checkpoints.abandon(this::end);
+                abandon();
             } else if (source.isThreadSafe()) {
                 env.<byte @Nullable []>offload(source::nextPiece, this::write);
             } else {
@@ -192,8 +197,19 @@ final class Checkpointer {
                 checkpoints.finish(position, reigns, this::finished);
                 return;
             }
+            if (env.disk().freeBytes() - piece.length < leastFreeBytes) {
+                LOG.warn("A checkpoint is given up, because the disk has no room for it. Free some space.");
+                env.schedule(AFTERMATH, Checkpointer.this::takeOne);
+                abandon();
+                return;
+            }
             checkpoints.add(piece);
             checkpoints.pace(urgent ? Long.MAX_VALUE : logBytes, this::next);
+        }
+
+        private void abandon() {
+            source.close();
+            checkpoints.abandon(this::end);
         }
 
         private void finished() {

@@ -276,6 +276,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         Leadership<R> current = leadership;
         if (current != null && engine != null && echo.term() == current.term) {
             engine.heardFromFollower(follower);
+            admission.onEcho(follower);
             diskRoom.heard(follower, echo.hasDiskRoom());
             if (peers.takeInterruption(follower) || echo.neglected()) {
                 engine.resend(follower);
