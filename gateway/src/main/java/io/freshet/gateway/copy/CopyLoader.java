@@ -173,7 +173,17 @@ public final class CopyLoader {
                         ? Datum.NULL
                         : parse(target, fields);
             case NULL -> options.forceNotNull().get(target.field) ? parse(target, fields) : Datum.NULL;
-            case DEFAULT -> defaultValue(target);
+            case DEFAULT -> {
+                if (target.field >= 0 && target.column.defaultValue() == null) {
+                    throw new CopyException(
+                            new SqlError(
+                                    SqlState.BAD_COPY_FILE_FORMAT,
+                                    "unexpected default marker in COPY data",
+                                    "Column \"" + target.column.name() + "\" has no default value."),
+                            place(target));
+                }
+                yield defaultValue(target);
+            }
         };
         if (value.isNull() && target.column.notNull()) {
             String message = "null value in column \"" + target.column.name() + "\" of relation \"" + table.name()

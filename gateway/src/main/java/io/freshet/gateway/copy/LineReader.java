@@ -75,7 +75,7 @@ abstract sealed class LineReader extends RecordReader permits TextReader, CsvRea
         return true;
     }
 
-    /** A CR alone ends lines only if it ended the first. Otherwise it is more likely damage than a line end. */
+    /** A CR alone ends lines only if it ends them all. Otherwise it is more likely damage than a line end. */
     private int lineEndLength(int end) {
         boolean isReturn = buffer[end] == '\r';
         boolean pair = isReturn && end + 1 < limit && buffer[end + 1] == '\n';
@@ -85,6 +85,10 @@ abstract sealed class LineReader extends RecordReader permits TextReader, CsvRea
             bareReturns = bare;
         } else if (bare && !bareReturns) {
             throw strayReturn();
+        } else if (!bare && bareReturns) {
+            throw badFormat(
+                    "newline found in data whose first line ended with a carriage return",
+                    "Use one kind of line end, and quote or escape a carriage return that is data.");
         }
         return pair ? 2 : 1;
     }

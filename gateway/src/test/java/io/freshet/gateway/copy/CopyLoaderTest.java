@@ -79,6 +79,8 @@ class CopyLoaderTest {
         assertThat(failure("FORMAT csv, HEADER", "count,name\n1,2\n")).hasMessageContaining("column name mismatch");
         assertThat(failure("FORMAT csv", "a,1\n\\.\nb,2\n")).hasMessageContaining("data follows");
         assertThat(failure("FORMAT csv", "a,1\nb\r,2\n")).hasMessageContaining("carriage return");
+        assertThat(failure("FORMAT csv", "a,1\rb,2\n")).hasMessageContaining("carriage return");
+        assertThat(failure("FORMAT csv, DEFAULT 'D'", "a,1\nD,2\n")).hasMessageContaining("default marker");
         assertThatThrownBy(() -> load("FORMAT csv", "é,1".getBytes(ISO_8859_1))).hasMessageContaining("UTF8");
     }
 
