@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -196,7 +197,13 @@ final class Leadership {
                 finder.takeFresh(moment -> {
                     schedules.markAwaited(moment);
                     reply.accept(new ControllerCalls.FreshMoment(
-                            moment, state.catalog().version()));
+                            moment,
+                            state.catalog().version(),
+                            state.catalog().sources().stream()
+                                    .filter(source -> !moment.frontier().has(source))
+                                    .map(source -> state.moments().latest(List.of(source)))
+                                    .filter(Objects::nonNull)
+                                    .toList()));
                 });
         }
     }

@@ -5,6 +5,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.server.Hold;
@@ -20,6 +21,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
@@ -133,11 +137,50 @@ public final class PostgresSources {
         }
     }
 
+    /** Whether the primary says that any of these tables, or their columns, have other names there now. False if none answers. */
+    public boolean hasAltered(SourceDef source, List<TableDef> tables) {
+        for (SourceDef.Server server : source.servers()) {
+            try (Sessions sessions = new Sessions(config)) {
+                Session session = sessions.open(server, REMOVAL_TIMEOUT);
+                if (isPrimary(session)) {
+                    Set<Names> present = Schema.first(
+                                    source,
+                                    Publication.describe(session, source.publication())
+                                            .layout())
+                            .stream()
+                            .map(each -> Names.of(each.table()))
+                            .collect(Collectors.toSet());
+                    return !tables.stream().map(Names::of).allMatch(present::contains);
+                }
+            } catch (SQLException e) {
+                // Another may be the primary by now.
+            }
+        }
+        return false;
+    }
+
+    /** What a table and its columns are called, by their identities. */
+    private record Names(long relation, @Nullable String table, Map<Long, String> columns) {
+        static Names of(TableDef table) {
+            return new Names(
+                    table.relation(),
+                    table.upstream() == null ? null : table.upstream().sqlName(),
+                    table.visiblePlaces().stream()
+                            .collect(Collectors.toMap(
+                                    table::columnId,
+                                    place -> table.columns().get(place).name())));
+        }
+    }
+
+    private static boolean isPrimary(Session session) throws SQLException {
+        return session.one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1));
+    }
+
     private SourceDef.Server primaryOf(SourceDef source) {
         List<String> silences = new ArrayList<>();
         for (SourceDef.Server server : source.servers()) {
             try (Sessions sessions = new Sessions(config)) {
-                if (sessions.open(server, TIMEOUT).one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+                if (isPrimary(sessions.open(server, TIMEOUT))) {
                     return server;
                 }
             } catch (SQLException e) {

@@ -22,9 +22,11 @@ import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -129,9 +131,16 @@ public final class ControllerClient {
      * each view over those sources steps through it. It fails with 57P03 if the controller can't be reached.
      */
     public CompletableFuture<Moment> takeMoment() {
+        return takeMoments().thenApply(List::getFirst);
+    }
+
+    /** Gives such a moment, and after it the latest one of each source that it lacks. The catalog has all that they hold. */
+    public CompletableFuture<List<Moment>> takeMoments() {
         return call(new ControllerCalls.TakeMoment(), READ_TIMEOUT, (reply, result) -> {
             ControllerCalls.FreshMoment fresh = (ControllerCalls.FreshMoment) reply;
-            cache.whenAt(fresh.catalogVersion(), _ -> result.complete(fresh.moment()));
+            List<Moment> moments = new ArrayList<>(List.of(fresh.moment()));
+            moments.addAll(Objects.requireNonNullElse(fresh.absent(), List.of()));
+            cache.whenAt(fresh.catalogVersion(), _ -> result.complete(moments));
         });
     }
 

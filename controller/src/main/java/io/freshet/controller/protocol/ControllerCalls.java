@@ -9,6 +9,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's questions to the controller's leader. Each is safe to ask twice. */
 public final class ControllerCalls {
@@ -74,7 +75,9 @@ public final class ControllerCalls {
     /** A moment that was taken after the request, over as many sources as answered.
      *
      * @param catalogVersion the catalog that tells which definitions of the views count at it
+     * @param absent for each source that it lacks, the latest moment that has it
      */
     @Tag(7)
-    public record FreshMoment(Moment moment, long catalogVersion) implements Reply {}
+    public record FreshMoment(
+            Moment moment, long catalogVersion, @Nullable List<Moment> absent) implements Reply {}
 }

@@ -1,7 +1,9 @@
 package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.testkit.PostgresCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -34,6 +36,30 @@ class RenamedNamesTest {
             }
             Following.rows(upstream, "ALTER TABLE prices ADD gross int DEFAULT 7");
             assertThat(database.read("SELECT gross FROM exchanged.prices")).containsExactly("7");
+        }
+    }
+
+    @Test
+    void aViewWaitsForAStandbyThatIsBehindOnlyIfItsNamesHaveChanged() throws Exception {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following database = Following.start(
+                        "belated",
+                        servers,
+                        "CREATE TABLE prices (id int PRIMARY KEY, net int); INSERT INTO prices VALUES (1, 0)",
+                        "CREATE TABLE staging (id int PRIMARY KEY, net int); INSERT INTO staging VALUES (1, 1)",
+                        "CREATE TABLE other (id int PRIMARY KEY)");
+                Connection freshet = Following.freshet().connect(1)) {
+            String create = "CREATE MATERIALIZED VIEW belated_prices AS SELECT net FROM belated.prices";
+            Following.rows(freshet, "SET statement_timeout = '2min'", "TABLE belated.prices");
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
+            database.write(SWAP);
+            Following.rows(freshet, "CREATE MATERIALIZED VIEW belated_other AS TABLE belated.other");
+            assertThatThrownBy(() -> Following.rows(freshet, "SET statement_timeout = '3s'", create))
+                    .hasMessageContaining("statement timeout");
+
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");
+            assertThat(Following.rows(freshet, "SET statement_timeout = '2min'", create, "TABLE belated_prices"))
+                    .containsExactly("1");
         }
     }
 }

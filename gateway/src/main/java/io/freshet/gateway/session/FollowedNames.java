@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -14,10 +15,15 @@ import io.freshet.plan.Plan;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.postgres.PostgresSources;
+import io.freshet.postgres.log.SourceStatus;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +51,7 @@ final class FollowedNames {
         Frontier wanted = awaited(followedSources());
         boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE)
                 || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
-        return (missing && !wanted.sources().isEmpty() ? reach(job, wanted) : Futures.done())
+        return (missing ? reach(job, wanted, Long.MIN_VALUE) : Futures.done())
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
@@ -53,7 +59,8 @@ final class FollowedNames {
     CompletableFuture<Done> checkNewViews(Job job, Bound.Define define) {
         // Before its first moment a source is being copied, which a definition doesn't wait for.
         List<String> sources = followedSources().stream()
-                .filter(session.cluster.controller().heads()::has)
+                .filter(source -> session.cluster.controller().heads().has(source)
+                        || session.settings.minFrontier().has(source))
                 .toList();
         List<TableDef> tables = define.changes().stream()
                 .flatMap(change -> switch (change) {
@@ -68,8 +75,13 @@ final class FollowedNames {
         if (tables.isEmpty()) {
             return Futures.done();
         }
-        return reach(job, awaited(tables.stream().map(TableDef::source).toList()))
-                .thenApply(done -> {
+        Map<String, List<TableDef>> bySource =
+                tables.stream().collect(Collectors.groupingBy(TableDef::source, TreeMap::new, Collectors.toList()));
+        return job.await(session.cluster.controller().takeMoment())
+                .thenCompose(fresh -> Futures.all(bySource.values().stream()
+                        .map(own -> catchUp(job, own, fresh))
+                        .toList()))
+                .thenApply(_ -> {
                     FollowedTables now = new FollowedTables(session.cluster.catalog());
                     for (TableDef table : tables) {
                         if (now.isAltered(table)) {
@@ -79,8 +91,31 @@ final class FollowedNames {
                                             + " was altered in PostgreSQL as the view was made");
                         }
                     }
-                    return done;
+                    return Done.DONE;
                 });
+    }
+
+    /** A source that is behind is waited for only if the session asks for that, or its primary has other names for these tables. */
+    private CompletableFuture<Done> catchUp(Job job, List<TableDef> tables, Moment fresh) {
+        String name = tables.getFirst().source();
+        Frontier wanted = awaited(List.of(name));
+        SourceDef source = session.cluster.catalog().followed(name).orElse(null);
+        if (source == null || (fresh.frontier().has(name) && fresh.frontier().covers(wanted))) {
+            return Futures.done();
+        }
+        PostgresSources servers = new PostgresSources(session.cluster.env().config());
+        return reach(job, wanted, Long.MIN_VALUE)
+                .thenCompose(_ -> fresh.frontier().has(name) || isWithoutMoments(source)
+                        ? CompletableFuture.completedFuture(false)
+                        : job.offload(() -> servers.hasAltered(source, tables)))
+                .thenCompose(altered -> altered ? reach(job, Frontier.of(name, 0), fresh.tickMicros()) : Futures.done());
+    }
+
+    /** Its next moment comes after a snapshot, in which views go by their last known names. */
+    private boolean isWithoutMoments(SourceDef source) {
+        SourceStatus status = session.cluster.capture(source).status();
+        return status != null
+                && (status.state() == SourceStatus.State.STOPPED || status.state() == SourceStatus.State.SNAPSHOTTING);
     }
 
     private List<String> followedSources() {
@@ -93,11 +128,17 @@ final class FollowedNames {
         return session.settings.minFrontier().restrict(sources);
     }
 
-    /** Takes moments until one covers the frontier, as far as its sources answer. */
-    private CompletableFuture<Done> reach(Job job, Frontier wanted) {
-        return Futures.repeat(() -> job.await(session.cluster.controller().takeMoment())
-                .thenCompose(moment -> moment.frontier()
-                                .covers(wanted.restrict(moment.frontier().sources()))
+    /** Waits until each source of the frontier is dropped, or has a moment that covers it and was taken at this tick or later. */
+    private CompletableFuture<Done> reach(Job job, Frontier wanted, long tickMicros) {
+        if (wanted.sources().isEmpty()) {
+            return Futures.done();
+        }
+        return Futures.repeat(() -> job.await(session.cluster.controller().takeMoments())
+                .thenCompose(moments -> wanted.restrict(followedSources()).sources().stream()
+                                .allMatch(source -> moments.stream()
+                                        .anyMatch(moment -> moment.frontier().has(source)
+                                                && moment.tickMicros() >= tickMicros
+                                                && moment.frontier().covers(wanted.restrict(List.of(source)))))
                         ? Futures.stop()
                         : Futures.againAfter(job.sleep(RETRY_DELAY))));
     }
