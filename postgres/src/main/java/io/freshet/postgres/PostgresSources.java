@@ -143,13 +143,14 @@ public final class PostgresSources {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
-                    Set<Names> present = Schema.first(
-                                    source,
-                                    Publication.describe(session, source.publication())
-                                            .layout())
-                            .stream()
-                            .map(each -> Names.of(each.table()))
-                            .collect(Collectors.toSet());
+                    Set<Names> present =
+                            Schema.first(
+                                            source,
+                                            Publication.describe(session, source.publication())
+                                                    .layout())
+                                    .stream()
+                                    .map(each -> Names.of(each.table()))
+                                    .collect(Collectors.toSet());
                     return !tables.stream().map(Names::of).allMatch(present::contains);
                 }
             } catch (SQLException e) {

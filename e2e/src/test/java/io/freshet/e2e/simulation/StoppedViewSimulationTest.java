@@ -96,10 +96,15 @@ class StoppedViewSimulationTest {
     }
 
     @Test
-    void aReadThatWaitsForALaterFrontierOfOneThatIsShownGoesOnWaiting() {
-        assertThat(ask("SET statement_timeout = '3s'; SET freshet.min_frontier = 'a:1000'; " + COUNT)
-                        .state())
-                .isEqualTo("57014");
+    void aReadThatNeedsALaterFrontierOfOneThatIsShownFails() {
+        for (String before : List.of("SET freshet.min_frontier = 'a:1000'", "BEGIN READ ONLY")) {
+            assertThat(ask("SET statement_timeout = '3s'; " + before + "; " + COUNT)
+                            .state())
+                    .as(before)
+                    .isEqualTo("54000");
+        }
+        assertThat(ask("SET freshet.min_frontier = 'a:1,b:1000'; " + COUNT).value())
+                .isEqualTo("1");
     }
 
     private SqlClient.Answer ask(String query) {

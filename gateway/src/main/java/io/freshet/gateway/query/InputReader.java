@@ -184,6 +184,7 @@ final class InputReader {
                 .thenCompose(filter -> cluster.stoppedReads()
                         .watch(
                                 input.view(),
+                                at == null ? scope.minFrontier() : at.moment().frontier(),
                                 job.await(
                                         at == null
                                                 ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())

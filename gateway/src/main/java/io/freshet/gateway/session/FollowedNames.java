@@ -108,7 +108,8 @@ final class FollowedNames {
                 .thenCompose(_ -> fresh.frontier().has(name) || isWithoutMoments(source)
                         ? CompletableFuture.completedFuture(false)
                         : job.offload(() -> servers.hasAltered(source, tables)))
-                .thenCompose(altered -> altered ? reach(job, Frontier.of(name, 0), fresh.tickMicros()) : Futures.done());
+                .thenCompose(
+                        altered -> altered ? reach(job, Frontier.of(name, 0), fresh.tickMicros()) : Futures.done());
     }
 
     /** Its next moment comes after a snapshot, in which views go by their last known names. */

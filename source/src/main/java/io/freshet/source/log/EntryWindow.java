@@ -83,7 +83,8 @@ public final class EntryWindow {
                 start > first && size < maxBytes / 2 && now - held(start - 1).addedNanos() < MAX_AGE_NANOS; ) {
             size += held(--start).entry().byteSize();
         }
-        start = Math.min(start, first + Math.clamp(overflow().delivered() - base.sequence(), 0, entries.size() - first));
+        start = Math.min(
+                start, first + Math.clamp(overflow().delivered() - base.sequence(), 0, entries.size() - first));
         return new Tail(
                 start == first ? base : held(start - 1).entry().point(),
                 IntStream.range(start, entries.size())
@@ -118,7 +119,9 @@ public final class EntryWindow {
     }
 
     private long endOf(long sequence) {
-        return sequence == base.sequence() ? addedBytes - bytes : heldAt(sequence).end();
+        return sequence == base.sequence()
+                ? addedBytes - bytes
+                : heldAt(sequence).end();
     }
 
     /** From now on entries are dropped only for lack of room, until there has been an {@link #unpin} for each pin. */

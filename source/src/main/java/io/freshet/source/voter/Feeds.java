@@ -83,7 +83,9 @@ public final class Feeds {
     boolean isWitnessed() {
         List<String> replicas = env.config().replicas(Check.notNull(env.self().source(), "the voter's source"));
         return !replicas.isEmpty()
-                && replicas.stream().map(witnesses::get).allMatch(point -> point != null && window.continuesFrom(point));
+                && replicas.stream()
+                        .map(witnesses::get)
+                        .allMatch(point -> point != null && window.continuesFrom(point));
     }
 
     /** Replicas get nothing more until {@link #endDoubt}. */

@@ -78,8 +78,7 @@ public final class Voter implements StateMachine<LogPoint> {
     @Override
     public Checkpoint checkpoint() {
         DatabaseImage.Purpose purpose = DatabaseImage.Purpose.CHECKPOINT;
-        return (primary == null ? new DatabaseImage(database, purpose) : primary.committedImage(purpose))
-                .after(window);
+        return (primary == null ? new DatabaseImage(database, purpose) : primary.committedImage(purpose)).after(window);
     }
 
     @Override
