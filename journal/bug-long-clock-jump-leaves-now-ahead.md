@@ -1,6 +1,6 @@
 # A long clock jump left `now()` ahead
 
-Scripts: `long-clock-jump-leaves-now-ahead`, and two that are open: `start-on-a-wild-clock-leaves-now-ahead` and `lasting-clock-leap-leaves-now-behind`.
+Scripts: `long-clock-jump-leaves-now-ahead`, and two that [a later fix](bug-lasting-clock-leap-leaves-now-behind.md) closed, in place of the gain at twice the pace.
 
 **How it showed.** The clock was a day ahead for 40 s. Views over `now()` then stood in the future for a day, as did any that were made later.
 The developer found it by reading, after [the fix for short leaps](bug-clock-jump-freezes-now-and-spoils-backups.md).
