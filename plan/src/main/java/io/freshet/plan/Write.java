@@ -1,10 +1,7 @@
 package io.freshet.plan;
 
-import io.freshet.core.SqlError;
-import io.freshet.core.SqlState;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import java.util.List;
 
 /**
@@ -32,15 +29,12 @@ public sealed interface Write {
      * INSERT ... ON CONFLICT. Where a row's key is taken, the existing row is updated if {@code where} is true, or with no
      * assignments left alone. The expressions read the existing row followed by the proposed one.
      *
-     * @param comesAgain whether a later run of the same statement has the same key, so that this one may not store anything. It reads no column.
+     * @param perRow whether one statement runs it for each row of a query. Its last parameter is then true in the first run.
      */
     @Tag(2)
-    record Upsert(Insert insert, List<Assignment> assignments, Expr where, Expr comesAgain) implements Write {
-        public static final SqlError SECOND_TIME = new SqlError(
-                SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
-
+    record Upsert(Insert insert, List<Assignment> assignments, Expr where, boolean perRow) implements Write {
         public Upsert(Insert insert, List<Assignment> assignments, Expr where) {
-            this(insert, assignments, where, Exprs.FALSE);
+            this(insert, assignments, where, false);
         }
 
         @Override

@@ -22,6 +22,13 @@ INSERT INTO orders.stock (id) VALUES (23) ON CONFLICT (id) DO UPDATE SET name = 
 INSERT INTO orders.stock (id, name) VALUES (23, NULL) ON CONFLICT DO NOTHING
 INSERT INTO orders.stock (id, count) SELECT item, sum(change) FROM orders.moves GROUP BY item ON CONFLICT (id) DO UPDATE SET count = excluded.count RETURNING id, count
 INSERT INTO orders.stock (id) SELECT item FROM orders.moves ON CONFLICT (id) DO UPDATE SET count = 0
+INSERT INTO orders.stock (id) SELECT unnest(ARRAY[2, 900]) ON CONFLICT (id) DO UPDATE SET id = 900
+INSERT INTO orders.stock (id) SELECT unnest(ARRAY[2, 2]) ON CONFLICT (id) DO UPDATE SET id = 901 RETURNING id
+INSERT INTO orders.stock (id) SELECT 1000 + g % 5000 FROM generate_series(0, 5000) g ON CONFLICT (id) DO UPDATE SET count = 0
+BEGIN
+INSERT INTO orders.stock (id) SELECT 901 ON CONFLICT (id) DO UPDATE SET count = 7
+INSERT INTO orders.stock (id) SELECT 901 ON CONFLICT (id) DO UPDATE SET count = 8
+COMMIT
 INSERT INTO orders.stock (id, count) SELECT item + 30, n FROM orders.moves ORDER BY n DESC ON CONFLICT DO NOTHING
 
 -- Updates and deletes

@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -26,11 +27,13 @@ final class EachRow {
     private final int width;
     private final long nowMicros;
     private final List<RowBatch> returned = new ArrayList<>();
+    private final RowBuilder builder = new RowBuilder();
     private List<Operation> unsent = new ArrayList<>();
+    private boolean started;
     private long unsentBytes;
     private long changed;
 
-    /** The first {@code width} columns of a row are the write's parameters. */
+    /** The first {@code width} columns of a row are the write's parameters. One more says whether it is the first row. */
     EachRow(Job job, SourceWork source, Write write, int width, long nowMicros) {
         this.job = job;
         this.source = source;
@@ -57,7 +60,11 @@ final class EachRow {
     }
 
     private void add(RowReader row) {
-        byte[] parameters = Writes.first(width, row);
+        byte[] parameters = builder.clear()
+                .addEncoded(row.data(), row.start(0), row.start(width) - row.start(0))
+                .addWord(started ? 0 : 1)
+                .toBytes();
+        started = true;
         unsentBytes += parameters.length;
         unsent.add(new Operation.Change(write, parameters, nowMicros));
     }

@@ -47,6 +47,9 @@ final class TableWork {
     /** The running statement's rows that wait for their new keys, by those keys. */
     private @Nullable SpillingMap moved;
 
+    /** The keys that the latest upsert from a query has stored. */
+    private @Nullable SpillingMap upserted;
+
     TableWork(ExecutionContext context, TableShape shape, boolean watched) {
         this.context = context;
         this.table = context.database().table(shape.definition().id());
@@ -130,6 +133,9 @@ final class TableWork {
         }
         if (moved != null) {
             visitor.accept(moved);
+        }
+        if (upserted != null) {
+            visitor.accept(upserted);
         }
         undoLogs.forEach(log -> log.forEachMap(visitor));
     }
@@ -257,6 +263,14 @@ final class TableWork {
 
     void forgetMoved() {
         moved = null;
+    }
+
+    /** A map that may spill, for the keys that an upsert stores. It lasts from the run for its query's first row on. */
+    SpillingMap upserted(boolean first) {
+        if (first || upserted == null) {
+            upserted = new SpillingMap();
+        }
+        return upserted;
     }
 
     /** @param stretches how many the statement is in */

@@ -1,5 +1,7 @@
 package io.freshet.source.execute;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -9,22 +11,29 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Padding;
 import io.freshet.plan.Write;
 import io.freshet.source.execute.Execution.Inputs;
+import io.freshet.storage.SpillingMap;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled ON CONFLICT clause. */
 final class Upserts {
+    private static final Slice PRESENT = Slice.of(new RowBuilder().addNull());
+
     private final RowFilter where;
-    private final Evaluator comesAgain;
+    private final boolean perRow;
     private final Padding padding;
     private final int width;
     private final @Nullable Assignments assignments;
 
+    /** The keys of the rows that a statement has stored. */
+    private record Affected(Predicate<Slice> contains, Consumer<Slice> add) {}
+
     Upserts(TableShape shape, Write.Upsert upsert) {
         this.where = new RowFilter(upsert.where(), Padding.NONE);
-        this.comesAgain = Evaluator.compile(upsert.comesAgain());
+        this.perRow = upsert.perRow();
         this.padding = Padding.of(shape.definition());
         this.width = shape.width();
         this.assignments = upsert.assignments().isEmpty() ? null : new Assignments(shape, upsert.assignments(), width);
@@ -33,39 +42,45 @@ final class Upserts {
     /** Stores one run's proposed rows. */
     Consumer<Slice> storeInto(Inputs inputs) {
         TableWork work = inputs.work();
-        Set<Slice> affected = new HashSet<>();
-        boolean mayStore = !comesAgain.value(inputs.bindings()).equals(Datum.TRUE);
+        Affected affected = affectedBy(inputs);
         return proposed -> {
             Slice key = work.shape().keyOf(proposed).copy();
             Slice existing = work.read(key);
             if (existing == null) {
-                requireFirstTime(mayStore);
                 work.add(key, proposed);
                 inputs.output().add(proposed);
-                affected.add(key);
+                affected.add().accept(key);
             } else if (assignments != null) {
-                requireFirstTime(!affected.contains(key));
+                if (affected.contains().test(key)) {
+                    throw new SqlException(
+                            SqlState.CARDINALITY_VIOLATION,
+                            "ON CONFLICT DO UPDATE command cannot affect row a second time");
+                }
                 RowBatch both = pair(existing, proposed);
                 assignments.apply(
                         inputs.detour()
                                 .evaluate(() ->
                                         assignments.evaluate(where.apply(both, inputs.bindings()), inputs.bindings())),
                         (oldRow, newRow) -> {
-                            requireFirstTime(mayStore);
                             if (!assignments.writeInPlace(work, oldRow, newRow)) {
                                 work.insert(newRow);
                             }
                             inputs.output().add(newRow);
-                            affected.add(work.shape().keyOf(newRow).copy());
+                            affected.add().accept(work.shape().keyOf(newRow).copy());
                         });
             }
         };
     }
 
-    private static void requireFirstTime(boolean holds) {
-        if (!holds) {
-            throw Write.Upsert.SECOND_TIME.toException();
+    /** The rows of a query come in runs of their own, and may be more than memory holds. */
+    private Affected affectedBy(Inputs inputs) {
+        if (!perRow || assignments == null) {
+            Set<Slice> keys = new HashSet<>();
+            return new Affected(keys::contains, keys::add);
         }
+        SpillingMap keys =
+                inputs.work().upserted(inputs.bindings().parameters().getLast().equals(Datum.TRUE));
+        return new Affected(key -> keys.get(key) != null, key -> keys.put(key, PRESENT));
     }
 
     /** The two rows as the clause reads them, and then the stored values of any columns that it doesn't know. */

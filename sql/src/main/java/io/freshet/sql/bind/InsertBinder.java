@@ -73,9 +73,6 @@ final class InsertBinder {
         Write.Insert plain = new Write.Insert(
                 table, Lists.map(rows, row -> Lists.map(row, inputs::before)), targets.subList(0, width));
         Statement.OnConflict onConflict = insert.onConflict();
-        boolean updates =
-                query != null && onConflict != null && !onConflict.assignments().isEmpty();
-        Column copyFromTheEnd = context.ids.fresh(SqlType.INT8);
         Write write = onConflict == null
                 ? plain
                 : upsert(
@@ -83,9 +80,7 @@ final class InsertBinder {
                         onConflict,
                         names.plus(excluded.names().as(new From.Alias("excluded", List.of()))),
                         inputs,
-                        updates
-                                ? inputs.before(new Expr.Compare(Comparison.GREATER, copyFromTheEnd, Exprs.int8(1)))
-                                : Exprs.FALSE);
+                        query != null);
         Returned returned =
                 Returned.bind(insert.returning(), scope.nested(Clause.RETURNING).seeing(names), context);
         write = returned.of(write, inputs);
@@ -93,14 +88,11 @@ final class InsertBinder {
             return new Bound.Modify(List.of(write), returned.columns());
         }
         Selection each = new Selection(query.rel(), inputs.supplied(), query.order(), query.offset(), query.limit());
-        if (updates) {
-            each = numberedFromTheEnd(each, rows.getFirst(), copyFromTheEnd);
-        }
         return new Bound.ModifyEach(StatementBinder.select(each, context), write, returned.columns());
     }
 
     private Write upsert(
-            Write.Insert plain, Statement.OnConflict clause, Namespace names, RowInputs inputs, Expr comesAgain) {
+            Write.Insert plain, Statement.OnConflict clause, Namespace names, RowInputs inputs, boolean perRow) {
         checkTarget(clause);
         ExpressionBinder expressions =
                 new ExpressionBinder(context, scope.nested(Clause.UPDATE).seeing(names));
@@ -115,7 +107,7 @@ final class InsertBinder {
                 plain,
                 Lists.map(assignments, a -> new Write.Assignment(a.column(), inputs.atSource(a.value()))),
                 inputs.atSource(where),
-                comesAgain);
+                perRow);
     }
 
     /** The primary key is the only constraint that a row can conflict on. */
@@ -138,28 +130,6 @@ final class InsertBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "there is no unique or exclusion constraint matching the ON CONFLICT specification");
         }
-    }
-
-    /**
-     * The source sees each row as a statement of its own. A row is changed twice exactly when one that is not the last with
-     * its key changes it, so the query numbers each key's rows, and gives those that must change nothing first.
-     */
-    private Selection numberedFromTheEnd(Selection query, List<Expr> row, Column number) {
-        Selection cut = query.cutKeepingOrder(context);
-        Extension input = new Extension(cut.rel(), context.ids);
-        List<Column> key = input.columns(Lists.map(table.primaryKey(), row::get));
-        List<SortKey> backward = input.keys(
-                Lists.map(cut.order(), sort -> new Sort(sort.value(), !sort.descending(), !sort.nullsFirst())));
-        Rel rows = input.rel()
-                .keep(ColumnIds.usedBy(Lists.concat(
-                        Lists.concat(cut.values(), key),
-                        Lists.map(Lists.map(cut.order(), Sort::value), input::orderedColumn))));
-        return Selection.ordered(
-                rows.topK(key, backward, 0, Plan.TopK.NO_LIMIT, number),
-                cut.fields(),
-                Orders.then(
-                        List.of(new Sort(number, true, false)),
-                        Lists.map(cut.order(), sort -> sort.map(input::orderedColumn))));
     }
 
     private List<List<Expr>> rows(List<List<Expression>> written) {
