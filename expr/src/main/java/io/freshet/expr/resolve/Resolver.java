@@ -40,6 +40,7 @@ public final class Resolver {
     private final Coercion coercion;
     private final Conventions conventions;
     private final Predicates predicates;
+    private final SpecialForms specialForms;
 
     /** For a statement whose client declared no parameter types. */
     public Resolver() {
@@ -51,6 +52,7 @@ public final class Resolver {
         this.conventions = conventions;
         this.coercion = new Coercion(declared, conventions);
         this.predicates = new Predicates(coercion, conventions);
+        this.specialForms = new SpecialForms(this, predicates);
     }
 
     /** From here on 'now', 'today' and the like are read once, at this time, as they are in a view or a default. */
@@ -101,33 +103,8 @@ public final class Resolver {
      * {@code current_date} and {@code localtimestamp}.
      */
     public Expr function(String name, List<Expr> arguments) {
-        Expr special = switch (arguments.size()) {
-            case 0 -> clock(name);
-            case 1 -> unarySpecial(name, arguments.getFirst());
-            case 2 -> name.equals("nullif") ? predicates.nullIf(arguments.get(0), arguments.get(1)) : null;
-            default -> null;
-        };
-        if (special != null) {
-            return special;
-        }
-        if (arguments.isEmpty()) {
-            return call(name, arguments);
-        }
-        return switch (name) {
-            case "coalesce" -> {
-                List<Expr> operands = unify("COALESCE", arguments);
-                yield Evaluator.foldNode(
-                        new Expr.Coalesce(operands, operands.getFirst().type()));
-            }
-            case "greatest", "least" -> {
-                List<Expr> operands = unify(Ascii.upper(name), arguments);
-                SqlType type = operands.getFirst().type();
-                Comparisons.operandTypes("<", type, type);
-
-                yield Evaluator.foldNode(new Expr.Call(name, Exactness.checked(name, operands), type));
-            }
-            default -> call(name, arguments);
-        };
+        Expr special = specialForms.of(name, arguments);
+        return special != null ? special : call(name, arguments);
     }
 
     /** A binary operator, comparisons included. LIKE is {@code ~~}, ILIKE {@code ~~*}, NOT LIKE {@code !~~}. */
@@ -353,43 +330,6 @@ public final class Resolver {
                         name,
                         operands,
                         conventions.complete(choice.result().with(conventions.ofResult(name)), arguments))));
-    }
-
-    private @Nullable Expr clock(String name) {
-        SqlType type = switch (name) {
-            case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" -> SqlType.TIMESTAMPTZ;
-            case "localtimestamp" -> SqlType.TIMESTAMP;
-            case "current_date" -> SqlType.DATE;
-            case "localtime" -> SqlType.TIME;
-            case "current_time" -> throw SqlException.unsupported("current_time, which has a zone,");
-            case "random", "gen_random_uuid", "uuidv4", "uuidv7", "clock_timestamp", "timeofday" ->
-                throw SqlException.unsupported(name + "(), which gives a different result each time,");
-            default -> null;
-        };
-        return type == null ? null : cast(new Expr.Now(), type, CastContext.EXPLICIT);
-    }
-
-    /** Functions of one argument that stand for other expressions. */
-    private @Nullable Expr unarySpecial(String name, Expr argument) {
-        return switch (name) {
-            case "citext" -> cast(argument, SqlType.named(name, List.of()), CastContext.EXPLICIT);
-            case "age" -> call(name, List.of(function("current_date", List.of()), argument));
-            case "timezone" ->
-                cast(
-                        argument,
-                        argument.type().kind() == TypeKind.TIMESTAMP ? SqlType.TIMESTAMPTZ : SqlType.TIMESTAMP,
-                        CastContext.EXPLICIT);
-            // The types of a followed database have no OIDs here.
-            case "pg_typeof" ->
-                argument.type().scalar().detail() instanceof TypeDetail.Named
-                        ? Exprs.text(argument.type().withoutModifier().toString())
-                        : new Expr.Literal(Datum.of(argument.type().oid()), SqlType.of(TypeKind.REGTYPE));
-            // A type's name casts to it.
-            default ->
-                PostgresCatalog.categoryOf(name).isPresent()
-                        ? cast(argument, SqlType.named("pg_catalog." + name, List.of()), CastContext.EXPLICIT)
-                        : null;
-        };
     }
 
     /** A followed array of several dimensions is only its text here. */
