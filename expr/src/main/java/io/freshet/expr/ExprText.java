@@ -1,12 +1,17 @@
 package io.freshet.expr;
 
 import io.freshet.core.SqlError;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.value.ValueType;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Writes an expression for people to read. Only its bound form is kept, so it may not be spelled as it was written. */
 public final class ExprText {
+    private static final Set<String> UNSEEN =
+            Set.of(Exprs.KEY, Exprs.ORDERED, Builtins.COMPARED_TIMESTAMP, Builtins.COMPARED_INSTANT);
+
     private final List<String> columns;
 
     private ExprText(List<String> columns) {
@@ -26,7 +31,7 @@ public final class ExprText {
             case Expr.Now _ -> "now()";
             case Expr.Cast cast -> text(cast.operand());
             case Expr.Call call
-            when call.name().equals(Exprs.KEY) || call.name().equals(Exprs.ORDERED) ->
+            when UNSEEN.contains(call.name()) ->
                 text(call.arguments().getFirst());
             case Expr.Call call
             when call.arguments().size() == 2

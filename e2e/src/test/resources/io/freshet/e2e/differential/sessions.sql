@@ -112,6 +112,8 @@ SELECT set_config('TimeZone', 'America/Lima', true), set_config('app.day', to_ti
 -- The name in a POSIX zone is an abbreviation
 SET TIME ZONE 'EST-3'
 SELECT (timestamptz '2026-06-01 12:00 EST')::text, (timestamp '2026-06-01 12:00' AT TIME ZONE 'est')::text, to_timestamp('2026 EST', 'YYYY TZ')::text, make_timestamptz(2026, 1, 1, 0, 0, 0, 'EST')::text
+SET TIME ZONE 'Asia/Tokyo'
+SELECT d < now(), d > timestamptz '-infinity', d::timestamp < now() FROM (VALUES (date '4714-11-24 BC'), ('2020-01-01')) t (d)
 SET TIME ZONE 'UTC'
 
 DROP TABLE orders.field_kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers, orders.refs

@@ -24,6 +24,15 @@ public final class Builtins {
      */
     public static final String DEADLINE = "$deadline";
 
+    /** A date as a timestamp, for a comparison. One that is out of range lies between the timestamps and infinity. */
+    public static final String COMPARED_TIMESTAMP = "$compared_timestamp";
+
+    /** Likewise a timestamp as one with a time zone. */
+    public static final String COMPARED_INSTANT = "$compared_instant";
+
+    /** The sum of two floats, which overflows to an infinity. */
+    public static final String UNCHECKED_SUM = "$unchecked_sum";
+
     private static final Map<String, Map<Signature, Body>> OVERLOADS = load();
 
     private Builtins() {}
@@ -39,6 +48,7 @@ public final class Builtins {
         LikeFunctions.define(library);
         TimeOperators.define(library);
         TimeFunctions.define(library);
+        ComparedTimes.define(library);
         Extraction.define(library);
         Truncation.define(library);
         NumericMath.define(library);

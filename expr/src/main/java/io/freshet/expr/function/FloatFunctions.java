@@ -27,6 +27,7 @@ final class FloatFunctions {
             library.word("-" + unary, x -> word(-real(x)));
             library.word("@ abs" + unary, x -> word(Math.abs(real(x))));
         }
+        binary(library, Builtins.UNCHECKED_SUM + "(float8, float8) float8", Double::sum);
         unary(library, "round", Math::rint);
         unary(library, "trunc", x -> x < 0 ? Math.ceil(x) : Math.floor(x));
         unary(library, "ceil ceiling", Math::ceil);

@@ -67,10 +67,11 @@ final class Predicates {
         SqlType element = array.type().isArray() ? array.type().elementType() : SqlType.UNKNOWN;
         String test = CitextCalls.operator(symbol, left.type());
         List<SqlType> types = testOperandTypes(test, left.type(), element);
-        List<Expr> operands = Exactness.checked(
-                test,
-                coercion.arguments(
-                        List.of(left, array), List.of(types.get(0), types.get(1).array())));
+        List<SqlType> wanted = List.of(types.get(0), types.get(1).array());
+        List<Expr> given = Comparison.ofSymbol(test) != null && types.get(0).kind().category() == 'D'
+                ? List.of(widened(left, wanted.get(0)), widened(array, wanted.get(1)))
+                : List.of(left, array);
+        List<Expr> operands = Exactness.checked(test, coercion.arguments(given, wanted));
         List<Expr> arguments = List.of(Exprs.text(test), operands.get(0), operands.get(1));
         return Evaluator.foldNode(new Expr.Call(all ? Builtins.ALL : Builtins.ANY, arguments, SqlType.BOOLEAN));
     }
@@ -85,19 +86,31 @@ final class Predicates {
     }
 
     private Expr comparand(Expr operand, SqlType own, SqlType other) {
-        if (operand instanceof Expr.Literal(Datum.Word(long day), SqlType type)
-                && type.kind() == TypeKind.DATE
-                && other.kind() != TypeKind.DATE
-                && Times.isFinite(day)
-                && day >= Times.END_OF_TIMESTAMPS) {
-            // Dates go on for longer than timestamps do, but not for ever.
-            return new Expr.Literal(Datum.of(Times.INFINITY - 1), other);
-        }
         // A varchar already has the representation of text, and a bare column is what planners look for.
         boolean isText = operand.type().kind() == TypeKind.VARCHAR && own.kind() == TypeKind.TEXT;
         return isText
                 ? operand
-                : coercion.argument(coercion.argument(operand, own), Comparisons.meetingType(own, other));
+                : widened(coercion.argument(operand, own), Comparisons.meetingType(own, other));
+    }
+
+    /** The operand in the type that it is compared in. A date or timestamp may lie outside the range of that. */
+    private Expr widened(Expr operand, SqlType type) {
+        TypeKind to = type.scalar().kind();
+        Expr value = operand;
+        if (value.type().scalar().kind() == TypeKind.DATE && to != TypeKind.DATE) {
+            value = conversion(Builtins.COMPARED_TIMESTAMP, value, SqlType.TIMESTAMP);
+        }
+        if (value.type().scalar().kind() == TypeKind.TIMESTAMP
+                && to == TypeKind.TIMESTAMPTZ
+                && conventions.zone() != null) {
+            value = conversion(Builtins.COMPARED_INSTANT, value, SqlType.TIMESTAMPTZ);
+        }
+        return coercion.argument(value, type);
+    }
+
+    private Expr conversion(String name, Expr operand, SqlType scalar) {
+        SqlType type = operand.type().isArray() ? scalar.array() : scalar;
+        return coercion.folded(coercion.inZone(new Expr.Call(name, List.of(operand), type)));
     }
 
     /** The operands' types for an operator under ANY or ALL. */

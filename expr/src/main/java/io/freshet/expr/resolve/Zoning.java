@@ -6,6 +6,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.value.Interval;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ public final class Zoning {
             "timezone",
             "make_timestamptz",
             "to_timestamp",
-            "$generate_series");
+            "$generate_series",
+            Builtins.COMPARED_INSTANT);
 
     private Zoning() {}
 
@@ -56,7 +58,7 @@ public final class Zoning {
     }
 
     /** Whether a cast or call could give another value in another zone. */
-    static boolean varies(Expr node) {
+    public static boolean varies(Expr node) {
         return dependsOnZone(node)
                 && (node.type().holdsInstants()
                         || node.children().stream()

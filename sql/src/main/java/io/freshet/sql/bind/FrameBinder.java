@@ -5,6 +5,8 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.ValueType;
@@ -99,7 +101,10 @@ final class FrameBinder {
                     "RANGE with an offset of type " + amount.type() + " for type " + given.type());
         }
         Expr.Literal distance = offset(resolver.cast(amount, type, CastContext.IMPLICIT));
-        Expr moved = resolver.operator(up ? "+" : "-", value, distance);
+        Expr moved = type.kind() == TypeKind.FLOAT8
+                ? resolver.function(
+                        Builtins.UNCHECKED_SUM, List.of(value, up ? distance : resolver.operator("-", distance)))
+                : resolver.operator(up ? "+" : "-", value, distance);
         if (!ValueType.of(type).format(distance.value()).equalsIgnoreCase("infinity")) {
             return moved;
         }
