@@ -4,7 +4,6 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
-import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
@@ -37,7 +36,7 @@ public final class Backup {
         require(!Files.exists(to), to + " exists already");
         try (Admin admin = new Admin(cluster.config())) {
             require(!admin.statuses().isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
-            BackupFolder backup = new BackupFolder(ClusterFolder.create(to).root());
+            BackupFolder backup = BackupFolder.create(to);
             try {
                 return write(cluster, admin, backup);
             } catch (IOException | RuntimeException e) {

@@ -1,10 +1,14 @@
 package io.freshet.cli.backup;
 
+import io.freshet.cli.CommandException;
 import io.freshet.core.Frontier;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
+import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -17,6 +21,17 @@ record BackupFolder(Path root) {
                     .filter(table -> table.source().equals(source))
                     .toList();
         }
+    }
+
+    /** Of two backups to one folder only one may have it, since the other would delete it when it fails. */
+    static BackupFolder create(Path path) throws IOException {
+        Durably.createFolder(path.toAbsolutePath().resolveSibling(""));
+        try {
+            Durably.syncWithName(Files.createDirectory(path, Durably.PRIVATE_FOLDER));
+        } catch (FileAlreadyExistsException e) {
+            throw new CommandException(path + " exists already");
+        }
+        return new BackupFolder(path.toRealPath());
     }
 
     Path configFile() {

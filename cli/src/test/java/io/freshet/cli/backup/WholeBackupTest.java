@@ -46,6 +46,16 @@ class WholeBackupTest {
     }
 
     @Test
+    void twoBackupsNeverShareAFolder() throws IOException {
+        Path to = scratch.resolve("nightly/tuesday");
+        BackupFolder.create(to);
+
+        assertThatThrownBy(() -> BackupFolder.create(to))
+                .isInstanceOf(CommandException.class)
+                .hasMessageEndingWith("exists already");
+    }
+
+    @Test
     void aWholeBackupReplacesEveryVoter() throws IOException {
         Files.writeString(backup.root().resolve("notes.txt"), "not ours");
 

@@ -2,17 +2,21 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +52,7 @@ class BackupTest {
                             .lines())
                     .containsExactly("13.50", "shop:2");
 
+            twoBackupsTakeTurnsAtAVoter(cluster);
             aVoterStartsThoughItsFileHasMissedARestore(cluster, backup);
 
             cluster.freshet("down").succeeded();
@@ -95,6 +100,31 @@ class BackupTest {
                 assertThat(e.getSQLState()).isEqualTo("54000");
             }
         }
+    }
+
+    /** The test stands for a third backup, which is copying a voter. */
+    private void twoBackupsTakeTurnsAtAVoter(TestCluster cluster) throws IOException {
+        List<CompletableFuture<Program.Result>> backups;
+        try (FileChannel _ = LocalCluster.open(cluster.dir()).folder().lockForCopy()) {
+            backups = Stream.of("first", "second")
+                    .map(name -> CompletableFuture.supplyAsync(
+                            () -> cluster.freshet("backup", "--to", scratch.resolve(name)), Thread::startVirtualThread))
+                    .toList();
+            String inode = ":" + Files.getAttribute(cluster.dir().resolve("run/copy.lock"), "unix:ino") + " ";
+            TestCluster.await(
+                    "both backups wait or end",
+                    () -> waitersFor(inode) == 2 || backups.stream().anyMatch(CompletableFuture::isDone));
+            assertThat(backups).as("the backups, while a voter is being copied").noneMatch(CompletableFuture::isDone);
+        }
+        backups.forEach(backup -> assertThat(backup.join().succeeded()).contains("4 rows"));
+    }
+
+    private static long waitersFor(String inode) {
+        return Program.run(List.of("cat", "/proc/locks"))
+                .succeeded()
+                .lines()
+                .filter(lock -> lock.contains("->") && lock.contains(inode))
+                .count();
     }
 
     private void aVoterStartsThoughItsFileHasMissedARestore(TestCluster cluster, Path backup) throws IOException {
