@@ -6,9 +6,11 @@ import io.freshet.core.row.RowReader;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's place in a stream, from which it takes single rows: a row with a count of three comes three times. */
@@ -21,8 +23,8 @@ public final class RowCursor {
 
     private static final int BYTES_PER_ROUND = 64 << 10;
 
-    private final RowSource source;
     private final RowReader row = new RowReader();
+    private RowSource source;
     private RowBatch.Cursor entry = RowBatch.EMPTY.cursor();
     private long copiesLeft;
     private long taken;
@@ -86,6 +88,16 @@ public final class RowCursor {
             row.wrap(entry);
         }
         return copiesLeft > 0;
+    }
+
+    /** Passes the rows that it has not given through a conversion. */
+    public void convertRest(UnaryOperator<RowSource> conversion) {
+        RowBatch.Builder atHand = RowBatch.builder();
+        for (; advance(); copiesLeft = 0) {
+            atHand.add(copiesLeft, entry.data(), entry.offset(), entry.length());
+        }
+        entry = RowBatch.EMPTY.cursor();
+        source = conversion.apply(new Concatenation(List.of(RowSource.of(List.of(atHand.build())), source)));
     }
 
     /** How many rows it has given, which it will not give again. */

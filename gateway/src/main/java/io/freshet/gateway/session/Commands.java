@@ -217,7 +217,7 @@ final class Commands {
         int width = open.columns().size();
         RowBatch.Builder rows = RowBatch.builder();
         session.portals.closeIfRowsAreLost(job, fetch.cursor(), open.cursor());
-        CompletableFuture<Long> read = open.cursor()
+        CompletableFuture<Long> read = open.beforeFetch(session, job).thenCompose(_ -> open.cursor()
                 .read(
                         job,
                         fetch.count(),
@@ -228,7 +228,7 @@ final class Commands {
                                 job.memory().add(row.start(width) - row.start(0));
                             }
                         },
-                        Futures::done);
+                        Futures::done));
         return read.thenApply(count -> fetch.move()
                 ? new Result.Tag("MOVE " + count)
                 : new Result.Rows(open.columns(), portal.formats, cursor(rows), sent -> "FETCH " + sent));

@@ -201,6 +201,7 @@ final class ExtendedProtocol {
             }
             return session.transactions
                     .settle(job)
+                    .thenCompose(_ -> resumed.beforeFetch(session, job))
                     .thenCompose(_ -> runner.send(job, resumed, portal.formats, limit, last));
         }
         CachedStatement statement = portal.statement.statement();

@@ -41,6 +41,14 @@ final class Portal {
         this.formats = formats;
     }
 
+    /** Makes it outlive the transaction that has just committed in this time zone. */
+    void hold(@Nullable String zone) {
+        life = Life.SESSION;
+        if (rows != null && rows.zoned() != null) {
+            rows.zoned().hold(zone);
+        }
+    }
+
     void close() {
         if (rows != null) {
             rows.cursor().close();

@@ -117,10 +117,11 @@ final class Portals {
                 .forEach(this::close);
     }
 
-    void endTransaction(boolean committed) {
+    /** @param zone the session's, as the transaction had it */
+    void endTransaction(boolean committed, @Nullable String zone) {
         byName.values().removeIf(portal -> {
             if (committed && portal.life == Portal.Life.HOLD_IF_COMMITTED) {
-                portal.life = Portal.Life.SESSION;
+                portal.hold(zone);
             }
             if (portal.life != Portal.Life.SESSION) {
                 release(portal);

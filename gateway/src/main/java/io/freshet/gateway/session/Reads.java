@@ -22,6 +22,8 @@ import io.freshet.gateway.query.ViewExplainer;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.OpenQuery;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.Shape;
 import io.freshet.gateway.subscribe.Feed;
@@ -29,6 +31,7 @@ import io.freshet.gateway.subscribe.FeedRows;
 import io.freshet.gateway.subscribe.FeedWriter;
 import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.system.SystemCatalog;
+import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.mirror.SubscriptionRequest;
@@ -50,14 +53,28 @@ final class Reads {
         this.session = session;
     }
 
-    CompletableFuture<Result.Rows> rows(Job job, Bound.Rows statement, Execution execution) {
-        CompletableFuture<RowSource> source = switch (statement) {
-            case Bound.Select _ -> select(job, execution.planned(), execution.bindings());
-            case Bound.Subscribe subscribe ->
-                subscribe(job, subscribe, execution.bindings()).thenApply(FeedRows::new);
-        };
-        return source.thenApply(rows -> new Result.Rows(
-                statement.columns(), Formats.TEXT, new RowCursor(execution.rowsOf(rows)), count -> "SELECT " + count));
+    CompletableFuture<Result.Rows> rows(Job job, CachedStatement text, Bound.Rows statement, Execution execution) {
+        Planned planned = execution.planned();
+        Bindings bindings = execution.bindings();
+        if (statement instanceof Bound.Subscribe subscribe) {
+            return subscribe(job, subscribe, bindings)
+                    .thenApply(feed -> result(statement, execution.rowsOf(new FeedRows(feed)), null));
+        }
+        // A statement that may set the zone itself has been planned for that.
+        if (planned.prepared().sessionCalls().stream().anyMatch(call -> call.name().equals(SystemFunctions.SET_CONFIG))) {
+            return select(job, planned, bindings).thenApply(rows -> result(statement, execution.rowsOf(rows), null));
+        }
+        OpenQuery query = planned.prepared().statement() instanceof Bound.DeclareCursor
+                ? OpenQuery.ofCursor(planned)
+                : new OpenQuery(planned, List.of());
+        return (query.kept().isEmpty()
+                        ? select(job, planned, bindings)
+                        : job.offload(query::toRun).thenCompose(wider -> select(job, wider, bindings)))
+                .thenApply(rows -> result(statement, execution.rowsOf(rows), new ZonedRows(text, query, bindings)));
+    }
+
+    private static Result.Rows result(Bound.Rows statement, RowSource rows, @Nullable ZonedRows zoned) {
+        return new Result.Rows(statement.columns(), Formats.TEXT, new RowCursor(rows), count -> "SELECT " + count, zoned);
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {
@@ -225,7 +242,7 @@ final class Reads {
     }
 
     /** A subscription reads nothing of its transaction, so one declared outside a block lasts until it is closed. */
-    CompletableFuture<Result> declare(Job job, Bound.DeclareCursor cursor, Execution execution) {
+    CompletableFuture<Result> declare(Job job, CachedStatement text, Bound.DeclareCursor cursor, Execution execution) {
         Transaction transaction = session.transactions.current();
         boolean hold = cursor.withHold() || (cursor.rows() instanceof Bound.Subscribe && !transaction.isExplicit());
         if (!hold && transaction.isSingleStatement() && !session.inScript) {
@@ -233,7 +250,7 @@ final class Reads {
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
         }
         session.portals.checkFree(cursor.name());
-        return rows(job, cursor.rows(), execution).thenApply(rows -> {
+        return rows(job, text, cursor.rows(), execution).thenApply(rows -> {
             Portal portal = new Portal(
                     new PreparedStatement(null, new Shape(List.of(), rows.columns()), 0),
                     List.of(),

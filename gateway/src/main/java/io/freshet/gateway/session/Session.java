@@ -81,7 +81,7 @@ final class Session {
     }
 
     private void endTransaction(boolean committed) {
-        portals.endTransaction(committed);
+        portals.endTransaction(committed, settings.zone());
         if (committed) {
             rerun.forget();
             transactions.expectRerun(0);

@@ -108,11 +108,11 @@ final class StatementRunner {
             Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
             if (planned.prepared().statement() instanceof Bound.Modify
                     && planned.prepared().sessionCalls().isEmpty()) {
-                return run(job, new Execution(planned, given));
+                return run(job, invocation.statement(), new Execution(planned, given));
             }
             Supplier<CompletableFuture<Result>> run =
                     () -> SessionCalls.answer(session, reads, job, invocation.statement(), planned, given)
-                            .thenCompose(execution -> run(job, execution));
+                            .thenCompose(execution -> run(job, invocation.statement(), execution));
             return session.transactions
                     .settle(job)
                     .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
@@ -128,7 +128,7 @@ final class StatementRunner {
         }
     }
 
-    private CompletableFuture<Result> run(Job job, Execution execution) {
+    private CompletableFuture<Result> run(Job job, CachedStatement text, Execution execution) {
         Planned planned = execution.planned();
         Bindings bindings = execution.bindings();
         return switch (planned.prepared().statement()) {
@@ -141,10 +141,10 @@ final class StatementRunner {
             case Bound.CopyIn copy -> beforeWriting(job, copy.table()).thenApply(_ -> writes.copyIn(job, copy));
             case Bound.Define define -> names.checkNewViews(job, define).thenApply(_ -> writes.define(define));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
-            case Bound.Rows rows -> reads.rows(job, rows, execution).thenApply(result -> result);
+            case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);
             case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
-            case Bound.DeclareCursor cursor -> reads.declare(job, cursor, execution);
+            case Bound.DeclareCursor cursor -> reads.declare(job, text, cursor, execution);
         };
     }
 

@@ -270,7 +270,7 @@ public final class Transactions {
             current.close();
             current = null;
         }
-        settings.endTransaction(committed);
         onEnd.accept(committed);
+        settings.endTransaction(committed);
     }
 }

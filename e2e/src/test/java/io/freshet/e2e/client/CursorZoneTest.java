@@ -1,0 +1,55 @@
+package io.freshet.e2e.client;
+
+import static io.freshet.e2e.client.WireScripts.script;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+/** A cursor's rows are computed in the time zone in which they are fetched. */
+class CursorZoneTest {
+    private static final String TOKYO = "SET TimeZone = 'Asia/Tokyo'";
+    private static final String LIMA = "SET TimeZone = 'America/Lima'";
+    private static final String DECLARE = "DECLARE c CURSOR FOR %s";
+    private static final String HOLD = "DECLARE c CURSOR WITH HOLD FOR %s";
+    private static final String FETCH = "FETCH 1 FROM c";
+
+    private static final List<String> QUERIES = List.of(
+            "SELECT to_timestamp(id)::text, note, to_timestamp(id) FROM orders.wire WHERE id = 2",
+            "SELECT extract(hour FROM to_timestamp(id)) FROM orders.wire",
+            "SELECT id, to_timestamp(id)::date FROM orders.wire ORDER BY note DESC",
+            "SELECT timestamptz '2020-01-01 20:00'::text FROM orders.wire",
+            "SELECT note FROM orders.wire ORDER BY id");
+
+    @TestFactory
+    Stream<DynamicTest> asInPostgres() {
+        return Stream.of(
+                        List.of("BEGIN", DECLARE, TOKYO, FETCH, LIMA, FETCH, "RESET TimeZone", FETCH, "COMMIT"),
+                        List.of("BEGIN", LIMA, DECLARE, "SET TimeZone = 'UTC'", "FETCH ALL c", "COMMIT"),
+                        List.of("BEGIN", HOLD, "SET LOCAL TimeZone = 'Asia/Tokyo'", "COMMIT", FETCH, LIMA, FETCH),
+                        List.of(HOLD, TOKYO, FETCH))
+                .flatMap(steps -> QUERIES.stream()
+                        .map(query -> script(String.join("; ", steps).formatted(query), wire -> {
+                            wire.query("SET TimeZone = 'Europe/Paris'").await("Z");
+                            for (String step : steps) {
+                                wire.query(step.formatted(query)).await("Z");
+                            }
+                        })));
+    }
+
+    @Test
+    void rowsThatWereChosenInAnotherZoneAreRefused() throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run(
+                    "BEGIN",
+                    LIMA,
+                    DECLARE.formatted("SELECT g FROM generate_series(1, 3) g WHERE to_timestamp(g)::date < '1970-01-01'"),
+                    TOKYO);
+            assertThat(client.error(FETCH)).isEqualTo("0A000");
+        }
+    }
+}

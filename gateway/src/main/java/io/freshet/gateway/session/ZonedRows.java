@@ -1,0 +1,66 @@
+package io.freshet.gateway.session;
+
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.rows.Rows;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.OpenQuery;
+import io.freshet.gateway.statement.Planned;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the rows that a portal has yet to give in the time zone that PostgreSQL would compute them in. */
+final class ZonedRows {
+    private final CachedStatement statement;
+    private final Bindings bindings;
+    private OpenQuery query;
+    private boolean held;
+    private @Nullable String heldIn;
+
+    ZonedRows(CachedStatement statement, OpenQuery query, Bindings bindings) {
+        this.statement = statement;
+        this.query = query;
+        this.bindings = bindings;
+    }
+
+    /** A cursor WITH HOLD is computed to its end as its transaction commits. */
+    void hold(@Nullable String zone) {
+        held = true;
+        heldIn = zone;
+    }
+
+    CompletableFuture<Done> beforeFetch(Session session, Job job, RowCursor rows) {
+        String zone = held ? heldIn : session.settings.zone();
+        return Objects.equals(zone, query.planned().zone())
+                ? Futures.done()
+                : session.server
+                        .statements()
+                        .planInZone(job, statement, session.transactions.current(), query.planned(), zone)
+                        .thenCompose(moved -> move(job, moved, rows));
+    }
+
+    private CompletableFuture<Done> move(Job job, Planned moved, RowCursor rows) {
+        OpenQuery before = query;
+        boolean started = rows.taken() > 0;
+        return job.evaluate(() -> before.conversionTo(moved, started).stream()
+                        .map(Evaluator::compile)
+                        .toList())
+                .thenApply(conversion -> {
+                    convert(rows, conversion);
+                    query = new OpenQuery(moved, before.kept());
+                    return Done.DONE;
+                });
+    }
+
+    private void convert(RowCursor rows, List<Evaluator> conversion) {
+        if (!conversion.isEmpty()) {
+            rows.convertRest(rest -> Rows.project(rest, conversion.size(), conversion, bindings, false));
+        }
+    }
+}
