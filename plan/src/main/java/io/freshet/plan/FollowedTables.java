@@ -50,7 +50,8 @@ public final class FollowedTables {
                         .filter(now -> now.name().equals(bound.name())
                                 && now.columns().equals(bound.columns())
                                 && now.dropped().equals(bound.dropped())
-                                && now.heirs().equals(bound.heirs()))
+                                && now.heirs().equals(bound.heirs())
+                                && !hasLostKey(bound, now))
                         .isEmpty();
     }
 
@@ -68,6 +69,7 @@ public final class FollowedTables {
         return now == null
                 || !now.heirs().equals(bound.heirs())
                 || hasOtherConventions(bound)
+                || hasLostKey(bound, now)
                 || places.anyMatch(place -> now.dropped().contains(place)
                         || (place < now.columns().size() && isRetyped(bound, now, place)));
     }
@@ -87,6 +89,10 @@ public final class FollowedTables {
                 && now != null
                 && !(Objects.equals(then.collation(), now.collation())
                         && Objects.equals(then.encoding(), now.encoding()));
+    }
+
+    private static boolean hasLostKey(TableDef bound, TableDef now) {
+        return !now.groupingKeys().containsAll(bound.groupingKeys());
     }
 
     /** An enum whose labels only have other ids counts, or its views could not follow a later renaming. */

@@ -120,6 +120,13 @@ public record TableDef(
         return upstream == null ? place : upstream.columnIds().get(place);
     }
 
+    /** Each list of places that a query may group by, and still use the other columns. */
+    public List<List<Integer>> groupingKeys() {
+        return Stream.concat(Stream.of(primaryKey), Stream.ofNullable(upstream == null ? null : upstream.otherKey()))
+                .filter(key -> !key.isEmpty())
+                .toList();
+    }
+
     /** See {@link Upstream#sqlName}. */
     public @Nullable String sqlName() {
         return upstream == null ? null : upstream.sqlName();

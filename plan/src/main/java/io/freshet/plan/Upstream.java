@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param guardsWholeRows whether its columns may change only together with the views of its whole rows. Earlier releases
  *     did not ask that, and their changes to the catalog may be replayed.
  * @param sqlName the original's, with its schema. Earlier releases didn't keep it.
+ * @param otherKey the places of the original's primary key, if its rows are known by something else
  */
 public record Upstream(
         long relation,
@@ -33,7 +34,8 @@ public record Upstream(
         @Nullable Collation collation,
         @Nullable String encoding,
         @Nullable Boolean guardsWholeRows,
-        @Nullable String sqlName) {
+        @Nullable String sqlName,
+        @Nullable List<Integer> otherKey) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -70,7 +72,7 @@ public record Upstream(
             Heirs heirs,
             @Nullable Collation collation,
             @Nullable String encoding) {
-        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null);
+        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null, null);
     }
 
     /** The first position at which the table may be read. */
@@ -80,7 +82,7 @@ public record Upstream(
 
     public Upstream copied(long position) {
         return new Upstream(
-                relation, columnIds, retypes, position, replaces, heirs, collation, encoding, guardsWholeRows, sqlName);
+                relation, columnIds, retypes, position, replaces, heirs, collation, encoding, guardsWholeRows, sqlName, otherKey);
     }
 
     public Upstream with(Heirs others) {
@@ -94,11 +96,11 @@ public record Upstream(
                 collation,
                 encoding,
                 guardsWholeRows,
-                sqlName);
+                sqlName, otherKey);
     }
 
-    public Upstream called(String name) {
+    public Upstream describing(String name, @Nullable List<Integer> key) {
         return new Upstream(
-                relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, guardsWholeRows, name);
+                relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, guardsWholeRows, name, key);
     }
 }

@@ -88,6 +88,29 @@ class PostgresEvidenceTest {
     }
 
     @Test
+    void aPrimaryKeyThatIsNotTheIdentityDeterminesTheOtherColumnsWhileItLasts() {
+        try (Following source = Following.start(
+                "two_keys",
+                Following.shared(2),
+                "CREATE TABLE t (id int PRIMARY KEY, code text NOT NULL UNIQUE)",
+                "ALTER TABLE t REPLICA IDENTITY USING INDEX t_code_key; INSERT INTO t VALUES (1, 'a')")) {
+            String grouped = "SELECT id, code FROM $.t GROUP BY id";
+            source.createView("two_keys_v", grouped);
+            source.assertSame("two_keys_v", grouped);
+
+            source.write("ALTER TABLE t DROP CONSTRAINT t_pkey", "INSERT INTO t VALUES (1, 'b')");
+            assertThatThrownBy(() -> source.read("TABLE two_keys_v")).hasMessageStartingWith("55000");
+
+            source.write("DELETE FROM t WHERE code = 'a'", "ALTER TABLE t ADD PRIMARY KEY (id)");
+            TestCluster.await(
+                    "the view recovers",
+                    () -> run("SELECT waiting_for FROM freshet.views WHERE name = 'two_keys_v'")
+                            .equals(List.of("null")));
+            source.assertSame("two_keys_v", grouped);
+        }
+    }
+
+    @Test
     void aViewsTableNeverPassesItsNameToOneOfAnotherSchema() {
         String tenant =
                 "CREATE SCHEMA %1$s CREATE TABLE t (owner text PRIMARY KEY); INSERT INTO %1$s.t VALUES ('%1$s')";

@@ -189,3 +189,14 @@ SELECT row_to_json(ROW(t.*))::text, to_jsonb((t.*, 5)), to_jsonb(ROW(t)) FROM (V
 
 -- A set-returning function gives its rows though nothing takes its values
 SELECT pg_typeof(generate_series(1, 2))::text
+
+-- A date is compared with a timestamp though it is out of that type's range
+SELECT d::text, d < timestamp '2021-01-01', d > timestamptz '294276-12-31', d < timestamp 'infinity', d = ANY (ARRAY[timestamp '2020-01-01']), timestamp '2020-01-01' <= ALL (ARRAY[d]) FROM (VALUES (date '5000000-01-01'), ('2020-01-01'), ('infinity')) t (d) ORDER BY d
+
+-- A frame's edge may overflow to an infinity
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 1e308 PRECEDING AND 1e308 FOLLOWING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 1e308 FOLLOWING AND UNBOUNDED FOLLOWING) FROM unnest('{-Infinity,-1.5e308,0,1.5e308,Infinity,NaN}'::float8[]) x ORDER BY x
+
+-- A key that simplifies to a constant or a bare column
+SELECT coalesce(2, a), coalesce(2, a) + 1, grouping(coalesce(2, a)) FROM (VALUES (1), (3)) t (a) GROUP BY ROLLUP (coalesce(2, a)) ORDER BY 1
+SELECT count(*) FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b OR true) HAVING b OR true
+SELECT b, NOT NOT b, (NOT NOT b)::text FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b, NOT NOT b) ORDER BY 1, 2

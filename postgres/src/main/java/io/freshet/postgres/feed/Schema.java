@@ -129,9 +129,14 @@ public final class Schema {
         }
         return tables.values().stream()
                 .map(table -> withHeirs(table, tables, position))
-                .map(table ->
-                        table.with(table.upstream().called(table.published().sqlName())))
+                .map(Schema::described)
                 .toList();
+    }
+
+    private static Followed described(Followed table) {
+        List<String> key = table.published().otherKey();
+        return table.with(table.upstream()
+                .describing(table.published().sqlName(), key == null ? null : placesOf(key, table.table().columns())));
     }
 
     /** Where the column was in the table's last definition, or -1. */
@@ -183,7 +188,7 @@ public final class Schema {
                 .equals(table.columns().stream()
                         .map(column -> columnOf(table, column))
                         .toList());
-        return inOrder && keyOf(table, columns).equals(before.primaryKey()) ? altered : null;
+        return inOrder && placesOf(table.key(), columns).equals(before.primaryKey()) ? altered : null;
     }
 
     private TableDef define(@Nullable TableDef before, String name, Layout.Table table, List<Integer> places) {
@@ -194,7 +199,7 @@ public final class Schema {
                         ? identityOf(table, table.columns().get(i))
                         : before.columnId(places.get(i)))
                 .toList();
-        return new TableDef(newId(), source.name(), name, columns, keyOf(table, columns))
+        return new TableDef(newId(), source.name(), name, columns, placesOf(table.key(), columns))
                 .with(new Upstream(
                         before == null ? identityOf(table) : relationOf(before),
                         ids,
@@ -280,8 +285,8 @@ public final class Schema {
         return new ColumnDef(column.name(), type, table.key().contains(column.name()), null);
     }
 
-    private static List<Integer> keyOf(Layout.Table table, List<ColumnDef> columns) {
-        return table.key().stream()
+    private static List<Integer> placesOf(List<String> key, List<ColumnDef> columns) {
+        return key.stream()
                 .map(part -> ColumnDef.indexOf(columns, part))
                 .toList();
     }

@@ -43,7 +43,9 @@ record CatalogRows(Session session) {
                    EXISTS (SELECT FROM pg_index JOIN pg_class x ON x.oid = indexrelid
                            WHERE indrelid = c.oid AND x.relfilenode::int8 = c.relfilenode::int8 + 1),
                    has_table_privilege(c.oid, 'SELECT'), has_schema_privilege(n.oid, 'USAGE'), row_security_active(c.oid),
-                   reltablespace
+                   reltablespace,
+                   ARRAY(SELECT a.attname::text FROM pg_constraint k JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
+                         WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable ORDER BY attnum)
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (%s)""";
 
     private static final String COLUMNS = """
@@ -103,7 +105,10 @@ record CatalogRows(Session session) {
      */
     record Entry(long oid, String stamp, List<Long> columns, List<Long> filtered, boolean hasFilter) {}
 
-    /** @param key the columns of its replica identity's index, or else of its primary key */
+    /**
+     * @param key the columns of its replica identity's index, or else of its primary key
+     * @param primaryKey those of its primary key, if that is checked at once
+     */
     record TableRow(
             long oid,
             String schema,
@@ -115,7 +120,8 @@ record CatalogRows(Session session) {
             Layout.Storage storage,
             boolean readable,
             boolean schemaUsable,
-            boolean hasPolicies) {
+            boolean hasPolicies,
+            List<String> primaryKey) {
         String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }
@@ -208,7 +214,8 @@ record CatalogRows(Session session) {
                         new Layout.Storage(row.getLong(8), row.getLong(9), row.getBoolean(10), row.getLong(14)),
                         row.getBoolean(11),
                         row.getBoolean(12),
-                        row.getBoolean(13)));
+                        row.getBoolean(13),
+                        texts(row, 15)));
     }
 
     List<ColumnRow> columns(Collection<Long> oids) throws SQLException {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what of each published table can be followed, from the catalog as one snapshot has it. */
 final class Description {
@@ -120,7 +121,14 @@ final class Description {
                                 .map(heir -> new Layout.Heir(heir.oid(), heir.name()))
                                 .toList(),
                         types.defaultCollation(),
-                        types.encoding()));
+                        types.encoding(),
+                        otherKeyOf(row, key, followed)));
+    }
+
+    private static @Nullable List<String> otherKeyOf(TableRow table, List<String> key, List<Layout.Column> followed) {
+        List<String> primary = table.primaryKey();
+        boolean published = followed.stream().map(Layout.Column::name).toList().containsAll(primary);
+        return published && !primary.isEmpty() && !Set.copyOf(primary).equals(Set.copyOf(key)) ? primary : null;
     }
 
     private Layout.Leaf leafOf(Node leaf) {

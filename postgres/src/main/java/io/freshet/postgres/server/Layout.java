@@ -25,6 +25,7 @@ public record Layout(String stamp, List<Table> tables) {
      * @param senders the relations under whose names its changes come
      * @param collation its database's default, or null for C
      * @param encoding its database's, or null for UTF-8
+     * @param otherKey its primary key, if that is published and is not {@code key}
      */
     public record Table(
             long oid,
@@ -40,7 +41,8 @@ public record Layout(String stamp, List<Table> tables) {
             List<Sender> senders,
             List<Heir> heirs,
             @Nullable Collation collation,
-            @Nullable String encoding) {
+            @Nullable String encoding,
+            @Nullable List<String> otherKey) {
         public String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }

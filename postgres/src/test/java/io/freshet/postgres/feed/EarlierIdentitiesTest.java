@@ -165,7 +165,7 @@ class EarlierIdentitiesTest {
                 List.of(),
                 List.of(),
                 null,
-                null);
+                null, null);
     }
 
     /** As release 0.2.0 defined it, with the identity that it gave to an oid. */
@@ -178,7 +178,7 @@ class EarlierIdentitiesTest {
                 table,
                 new TableDef(Schema.newId(), "s", name, columns, List.of())
                         .with(new Upstream(
-                                identityOf(oid), ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null)),
+                                identityOf(oid), ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null, null)),
                 null);
     }
 

@@ -42,6 +42,7 @@ class LabelIdsTest {
                 List.of(),
                 List.of(),
                 null,
+                null,
                 null);
         TableDef followed =
                 Schema.first(source, new Layout("", List.of(table))).getFirst().table();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -44,13 +45,16 @@ final class Grouping {
     /** Each way in which a key is written, with {@link Unwritten}'s marks. */
     private final Set<Expr> spellings = new HashSet<>();
 
-    /** With several sets, the keys that are computed, by their {@link Simplified} forms. */
+    /**
+     * With several sets, the key that PostgreSQL reads for each {@link Simplified} form of one. Of keys with the same form
+     * that is the first among the results, which so stands for the others too.
+     */
     private final Map<Expr, Column> simplifiedKeys = new HashMap<>();
 
     private final Map<Column, Expr> rewrittenSubqueries = new HashMap<>();
 
-    Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct, UnaryOperator<Expr> asKey) {
-        this.asKey = asKey;
+    Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct, OutputList outputs) {
+        this.asKey = outputs::asKey;
         this.context = context;
         this.level = scope.level();
         this.names = scope.names();
@@ -60,15 +64,21 @@ final class Grouping {
                 sets.add(new LinkedHashSet<>(set));
             }
         }
+        List<Expr> results = Field.values(outputs.fields());
+        Map<Expr, Column> firsts = new HashMap<>();
         for (Expr key : written.stream()
                 .flatMap(List::stream)
                 .filter(Collections.<Expr>newSetFromMap(new IdentityHashMap<>())::add)
+                .sorted(Comparator.comparing(key -> results.contains(key) ? results.indexOf(key) : results.size()))
                 .toList()) {
             Expr spelling = Unwritten.bare(level.unwritten.marked(key));
             spellings.add(spelling);
             Expr simple = sets.size() > 1 ? Simplified.of(spelling) : key;
-            if (sets.size() > 1 && !simple.children().isEmpty()) {
-                simplifiedKeys.putIfAbsent(simple, columnOf(key));
+            if (sets.size() > 1 && !Exprs.columns(simple).isEmpty()) {
+                Column first = firsts.computeIfAbsent(simple, _ -> columnOf(key));
+                Stream.of(simple, columnOf(key))
+                        .filter(form -> !form.equals(first))
+                        .forEach(form -> simplifiedKeys.put(form, first));
             }
         }
         if (!level.groupings.keySet().stream().flatMap(List::stream).map(asKey).allMatch(keys::containsKey)) {
@@ -87,16 +97,37 @@ final class Grouping {
         return afterSimplifying(asWritten(expression));
     }
 
+    /** The same for a whole result, or a whole item of an order, which may be a key itself. */
+    Expr rewriteWhole(Expr expression) {
+        Expr marked = asWritten(expression);
+        return marked instanceof Column key && isWritten(key) ? key : afterSimplifying(marked);
+    }
+
+    /** Only the first result that is written as a key is that key itself. */
+    List<Field> rewriteResults(List<Field> fields) {
+        Set<Expr> seen = new HashSet<>();
+        return Lists.map(
+                fields, field -> field.with(seen.add(field.value()) ? rewriteWhole(field.value()) : rewrite(field.value())));
+    }
+
+    /** A column that a primary key determines is a key too, but not one of the query's. */
+    private boolean isWritten(Column key) {
+        return !level.isInput(key) || spellings.contains(key);
+    }
+
     /** PostgreSQL tests a condition on keys that every set has before it groups. */
     Expr rewriteHaving(Expr having) {
         if (simplifiedKeys.isEmpty()) {
             return rewrite(having);
         }
         return Exprs.and(Lists.map(Exprs.conjuncts(asWritten(having)), test -> {
-            boolean early = !Exprs.anyMatch(
-                    test, part -> part instanceof Column && !sets.stream().allMatch(set -> set.contains(part)));
+            boolean early = !Exprs.anyMatch(test, part -> part instanceof Column column && !isInEverySet(column));
             return early ? Unwritten.plain(test) : afterSimplifying(test);
         }));
+    }
+
+    private boolean isInEverySet(Column column) {
+        return sets.stream().allMatch(set -> set.stream().map(this::columnOf).anyMatch(column::equals));
     }
 
     /** With each part that is written as a key replaced. It still has its marks. */
@@ -117,6 +148,10 @@ final class Grouping {
         if (key != null
                 && (plain instanceof Column || spellings.contains(marked) || (lenient && !readsOnlyKeys(plain)))) {
             return key;
+        }
+        if (!asKey.apply(plain).equals(plain) && !Exprs.columns(plain).isEmpty()) {
+            // A key that simplifies to a constant has an expression of its own, and is that constant anywhere else.
+            return Simplified.of(plain);
         }
         if (marked instanceof Column column) {
             return column(column);
@@ -201,8 +236,7 @@ final class Grouping {
     /** Whether it reads only one table, whose whole primary key is in every set. */
     private boolean isDetermined(Expr value) {
         return names.ranges().stream()
-                .anyMatch(range -> !range.key().isEmpty()
-                        && sets.stream().allMatch(set -> set.containsAll(range.key()))
+                .anyMatch(range -> range.keys().stream().anyMatch(key -> sets.stream().allMatch(set -> set.containsAll(key)))
                         && Exprs.readsOnly(value, ColumnIds.usedBy(Field.values(range.fields()))::get));
     }
 

@@ -21,9 +21,9 @@ record Namespace(List<Range> ranges, List<Field> fields) {
      * A table or subquery under its name.
      *
      * @param schema null unless it is a relation without an alias
-     * @param key a table's primary key; empty for anything else
+     * @param keys those of a table, each of which determines its other columns; none for anything else
      */
-    record Range(@Nullable String schema, String name, List<Field> fields, List<Expr> key) {
+    record Range(@Nullable String schema, String name, List<Field> fields, List<List<Expr>> keys) {
         boolean isNamed(List<String> qualifier) {
             int size = qualifier.size();
             return qualifier.getLast().equals(name)
@@ -56,7 +56,7 @@ record Namespace(List<Range> ranges, List<Field> fields) {
             return this;
         }
         List<Field> renamed = Field.rename(fields, alias.columns(), "table \"" + alias.name() + "\"");
-        return of(new Range(null, alias.name(), renamed, ranges.size() == 1 ? ranges.getFirst().key : List.of()));
+        return of(new Range(null, alias.name(), renamed, ranges.size() == 1 ? ranges.getFirst().keys : List.of()));
     }
 
     @Nullable

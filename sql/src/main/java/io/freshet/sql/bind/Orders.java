@@ -53,14 +53,14 @@ final class Orders {
     /** The input's order, with its ties broken by primary keys, or by all columns where there is none. */
     static List<Sort> rowByRow(Input input) {
         List<Namespace.Range> keyed = input.names().ranges().stream()
-                .filter(range -> !range.key().isEmpty())
+                .filter(range -> !range.keys().isEmpty())
                 .toList();
         Set<Expr> determined = new HashSet<>();
         keyed.forEach(range -> determined.addAll(Field.values(range.fields())));
         return then(
                 input.order(),
                 ascending(Stream.concat(
-                                keyed.stream().flatMap(range -> range.key().stream()),
+                                keyed.stream().flatMap(range -> range.keys().getFirst().stream()),
                                 Field.values(input.names().fields()).stream()
                                         .filter(value -> !determined.contains(value)))
                         .map(Orders::sortable)

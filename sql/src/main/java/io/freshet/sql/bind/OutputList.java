@@ -68,7 +68,7 @@ final class OutputList {
 
     /**
      * A key that a grouping set leaves out is NULL there, and so is whatever has the same expression. This gives a key an
-     * expression of its own where that must not spread: if it is a constant, or if an earlier result that is also grouped by
+     * expression of its own where that must not spread: if it simplifies to a constant, or if an earlier result that is also grouped by
      * has the same one. A key that is written out means the first such result.
      */
     OutputList separateKeys(Query.GroupBy groupBy, List<Query.Item> items) {
@@ -95,7 +95,7 @@ final class OutputList {
         places.forEach((key, place) -> separated.put(key, fields.get(place).value()));
         for (Expression key : hidden) {
             Expr value = context.comparable(new ExpressionBinder(context, scope).bind(key));
-            separated.put(key, Exprs.columns(value).isEmpty() ? ownExpression(value, copies) : value);
+            separated.put(key, Simplified.isConstant(value) ? hiddenConstant(value, copies) : value);
         }
         return this;
     }
@@ -117,9 +117,14 @@ final class OutputList {
                         .indexOf(scope.level().unwritten.marked(value));
     }
 
+    /** Two spellings of a key that reads a column are one key, even if it simplifies to a constant. */
+    private Expr hiddenConstant(Expr value, Map<Expr, Integer> copies) {
+        return copies.containsKey(value) && !Exprs.columns(value).isEmpty() ? asKey(value) : ownExpression(value, copies);
+    }
+
     private Expr ownExpression(Expr value, Map<Expr, Integer> copies) {
         int nth = copies.merge(value, 1, Integer::sum);
-        boolean constant = Exprs.columns(value).isEmpty();
+        boolean constant = Simplified.isConstant(value);
         if (nth == 1 && !constant) {
             return value;
         }

@@ -142,7 +142,7 @@ final class References {
         }
         context.rows.noteRelation(known, range.fields());
         return new Input(
-                rows.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+                rows.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.keys())));
     }
 
     /**

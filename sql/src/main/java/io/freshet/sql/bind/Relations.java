@@ -84,8 +84,9 @@ final class Relations {
                 table.visiblePlaces(),
                 place -> new Field(
                         table.columns().get(place).name(), rel.columns().get(place)));
-        List<Expr> key = alone ? Lists.map(table.primaryKey(), rel.columns()::get) : List.of();
-        return new Input(rel, Namespace.of(new Namespace.Range(table.source(), table.name(), fields, key)));
+        List<List<Expr>> keys =
+ alone ? Lists.map(table.groupingKeys(), key -> Lists.map(key, rel.columns()::get)) : List.of();
+        return new Input(rel, Namespace.of(new Namespace.Range(table.source(), table.name(), fields, keys)));
     }
 
     Input input(@Nullable String schema, String name, Plan scan, List<ColumnDef> columns) {

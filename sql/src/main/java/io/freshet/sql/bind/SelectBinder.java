@@ -74,10 +74,12 @@ final class SelectBinder {
         }
 
         UnaryOperator<Expr> regroup = grouping == null ? UnaryOperator.identity() : grouping::rewrite;
-        fields = Lists.map(fields, field -> field.with(regroup.apply(field.value())));
-        order = Lists.map(order, sort -> sort.map(regroup));
-        distinctOn = Lists.map(distinctOn, regroup);
-        having = grouping == null ? having : grouping.rewriteHaving(having);
+        if (grouping != null) {
+            fields = grouping.rewriteResults(fields);
+            order = Lists.map(order, sort -> sort.map(grouping::rewriteWhole));
+            distinctOn = Lists.map(distinctOn, grouping::rewriteWhole);
+            having = grouping.rewriteHaving(having);
+        }
         Windows.Computation windows = level.windows.rewrite(regroup);
 
         List<Expr> results =
@@ -136,7 +138,7 @@ final class SelectBinder {
         Query.GroupBy groupBy = select.groupBy();
         if (groupBy == null) {
             boolean aggregated = select.having() != null || !level.aggregates.isEmpty() || !level.groupings.isEmpty();
-            return aggregated ? new Grouping(context, scope, List.of(List.of()), false, outputs::asKey) : null;
+            return aggregated ? new Grouping(context, scope, List.of(List.of()), false, outputs) : null;
         }
         Map<Expression, Expr> keys = new HashMap<>();
         List<List<Expr>> sets = level.within(
@@ -158,7 +160,7 @@ final class SelectBinder {
         if (!calls.isEmpty()) {
             level.addInputs(rel.keep(List.copyOf(calls.values())));
         }
-        return new Grouping(context, scope, sets, groupBy.distinct(), outputs::asKey);
+        return new Grouping(context, scope, sets, groupBy.distinct(), outputs);
     }
 
     private Selection distinct(List<Field> fields, List<Sort> order) {

@@ -5,6 +5,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.Builtins;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
@@ -24,16 +25,50 @@ final class Simplified {
         return Exprs.transform(expression, Simplified::node);
     }
 
+    /** Whether nothing of it that reads a column is left. */
+    static boolean isConstant(Expr expression) {
+        return Exprs.columns(of(expression)).isEmpty();
+    }
+
     private static Expr node(Expr node) {
         return switch (node) {
             case Expr.Call _ when Unwritten.bare(node) instanceof Expr.Literal constant -> constant;
             case Expr.Not(Expr operand) -> negation(Unwritten.bare(operand));
             case Expr.And(List<Expr> operands) -> operands.contains(Exprs.FALSE) ? Exprs.FALSE : Exprs.and(operands);
             case Expr.Or(List<Expr> operands) -> operands.contains(Exprs.TRUE) ? Exprs.TRUE : Exprs.or(operands);
-            case Expr.Compare compare -> withoutTruthValue(compare);
+            case Expr.Compare _, Expr.Call _ when takesNull(node) -> Exprs.nullOf(node.type());
+            case Expr.Compare compare -> Evaluator.foldNode(withoutTruthValue(compare));
             case Expr.Case choice -> withoutDecidedBranches(choice);
-            default -> node;
+            case Expr.Coalesce coalesce -> withoutIdleOperands(coalesce);
+            default -> Evaluator.foldNode(node);
         };
+    }
+
+    /** Whether it is NULL because one of its operands is the constant. */
+    private static boolean takesNull(Expr node) {
+        return node.children().stream().anyMatch(Simplified::isNull)
+                && (node instanceof Expr.Call call
+                        ? Builtins.isStrict(call)
+                        : ((Expr.Compare) node).operator().isStrict());
+    }
+
+    private static boolean isNull(Expr value) {
+        return value instanceof Expr.Literal constant && constant.value().isNull();
+    }
+
+    private static Expr withoutIdleOperands(Expr.Coalesce coalesce) {
+        List<Expr> reached = new ArrayList<>();
+        for (Expr operand : coalesce.operands()) {
+            if (!isNull(operand) && (reached.isEmpty() || !(reached.getLast() instanceof Expr.Literal))) {
+                reached.add(operand);
+            }
+        }
+        if (reached.isEmpty()) {
+            return Exprs.nullOf(coalesce.type());
+        }
+        return reached.getFirst() instanceof Expr.Literal constant
+                ? new Expr.Literal(constant.value(), coalesce.type())
+                : new Expr.Coalesce(List.copyOf(reached), coalesce.type());
     }
 
     private static Expr negation(Expr test) {
