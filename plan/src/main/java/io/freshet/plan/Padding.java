@@ -4,6 +4,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
+import java.util.Arrays;
 
 /**
  * Completes the rows that were stored before some of a table's columns were added. It is immutable.
@@ -37,6 +38,24 @@ public record Padding(int firstWidth, byte[] backfill) {
         }
         scratch.clear().addEncoded(row.data(), row.offset(), row.length());
         return Slice.of(scratch.addEncoded(backfill, missing, backfill.length - missing));
+    }
+
+    /** Complete rows, without as many of their last values as {@link #apply} would put back. */
+    public RowBatch strip(RowBatch rows) {
+        if (backfill.length == 0) {
+            return rows;
+        }
+        RowBatch.Builder stripped = RowBatch.builder();
+        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+            int at = RowFormat.skip(entry.data(), entry.offset(), firstWidth);
+            int end = entry.offset() + entry.length();
+            for (int from = 0; !Arrays.equals(entry.data(), at, end, backfill, from, backfill.length); ) {
+                at = RowFormat.skip(entry.data(), at);
+                from = RowFormat.skip(backfill, from);
+            }
+            stripped.add(entry.diff(), entry.data(), entry.offset(), at - entry.offset());
+        }
+        return stripped.build();
     }
 
     public RowBatch apply(RowBatch rows) {

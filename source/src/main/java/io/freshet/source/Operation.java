@@ -45,8 +45,17 @@ public sealed interface Operation {
      */
     record Change(Write write, byte[] parameters, long nowMicros) implements Operation {}
 
-    /** Inserts whole rows that already have their columns' types, as COPY does. About a megabyte is a good batch. */
-    record Load(TableDef table, RowBatch rows) implements Operation {}
+    /**
+     * Inserts whole rows that already have their columns' types, as COPY does. About a megabyte is a good batch.
+     *
+     * @param restored whether they come from a backup. A source has accepted them once, so no quota or limit on size applies
+     *     to them or to their transaction. They may lack added columns.
+     */
+    record Load(TableDef table, RowBatch rows, boolean restored) implements Operation {
+        public Load(TableDef table, RowBatch rows) {
+            this(table, rows, false);
+        }
+    }
 
     /**
      * Reads rows of a table, with the transaction's own changes. The other fields are as in {@link Change}.

@@ -183,6 +183,19 @@ class StatementsTest {
     }
 
     @Test
+    void noLimitAppliesToTheRowsOfABackup() {
+        SimulatedSource small =
+                new SimulatedSource(1, SCHEMA, "source.transaction_bytes", 100_000, "source.data_bytes", 200_000);
+        Operation.Load load = (Operation.Load) small.sql.load("accounts", 1, 40_000, id -> new long[] {id, id, id});
+        Operation restored = new Operation.Load(load.table(), load.rows(), true);
+
+        assertThat(state(small.sim.await(done -> small.writer.begin().commit(List.of(restored), done))))
+                .isEqualTo("ok");
+        assertThat(state(small.commit("INSERT INTO s.accounts VALUES (0, 0, 0)")))
+                .isEqualTo("53200");
+    }
+
+    @Test
     void openTransactionsThatAreEachSmallSpillTogether() {
         SimulatedSource small = new SimulatedSource(1, SCHEMA, "storage.memory_bytes", 16 << 20);
         List<Transaction> open = new ArrayList<>();

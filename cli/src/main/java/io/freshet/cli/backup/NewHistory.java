@@ -16,6 +16,7 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
@@ -224,7 +225,9 @@ public final class NewHistory {
         SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env)
                 .join();
         backup.readRows(source, chunk -> {
-            Operation rows = new Operation.Load(tables.get(chunk.table()), chunk.rows());
+            TableDef table = tables.get(chunk.table());
+            // Added columns' defaults took no room in the rows that were older.
+            Operation rows = new Operation.Load(table, Padding.of(table).strip(chunk.rows()), true);
             CompletableFuture<TransactionResult> result = new CompletableFuture<>();
             env.execute(() -> writer.begin().commit(List.of(rows), result::complete));
             if (result.join() instanceof TransactionResult.Failed failed) {

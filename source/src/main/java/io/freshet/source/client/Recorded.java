@@ -59,7 +59,7 @@ record Recorded(
     private static Object statementOf(Operation operation) {
         return switch (operation) {
             case Operation.Change change -> change.write();
-            case Operation.Load load -> load.table();
+            case Operation.Load load -> load.restored() ? load : load.table();
             case Operation.Read read -> read.digested() ? read : read.scan();
             case Operation.Drop _, Operation.Alter _, Operation.Fence _ -> operation;
         };

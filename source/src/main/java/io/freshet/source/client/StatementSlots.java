@@ -49,7 +49,7 @@ final class StatementSlots {
         return switch (operation) {
             case Operation.Change change -> new WriterProtocol.WriteTemplate(change.write());
             case Operation.Read read -> new WriterProtocol.ScanTemplate(read.scan(), read.digested());
-            case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table());
+            case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table(), load.restored());
             case Operation.Drop drop -> new WriterProtocol.DropTemplate(drop.table());
             case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table());
             case Operation.Fence fence -> new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty());

@@ -7,13 +7,14 @@ import io.freshet.expr.eval.Bindings;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The run of an INSERT or a COPY. */
 final class NewRows implements Execution {
     private static final int ROWS_PER_PREFETCH = 32;
 
-    private final TableShape shape;
+    private final UnaryOperator<Slice> check;
     private final Output output;
     private final Supplier<@Nullable Slice> next;
     private final Consumer<Slice> store;
@@ -21,8 +22,8 @@ final class NewRows implements Execution {
     /** The row that is being stored, which a detour may interrupt. */
     private @Nullable Slice inHand;
 
-    private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, Consumer<Slice> store) {
-        this.shape = inputs.work().shape();
+    private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, UnaryOperator<Slice> check, Consumer<Slice> store) {
+        this.check = check;
         this.output = inputs.output();
         this.next = next;
         this.store = store;
@@ -43,11 +44,12 @@ final class NewRows implements Execution {
                     built[0]++;
                     return next;
                 },
+                inputs.work().shape()::check,
                 store);
     }
 
     /** Inserts the rows that came with the step. */
-    static NewRows ofLoad(Inputs inputs) {
+    static NewRows ofLoad(Inputs inputs, boolean restored) {
         RowBatch.Cursor rows = inputs.rows().cursor();
         RowBatch.Cursor ahead = inputs.rows().cursor();
         long[] places = new long[ROWS_PER_PREFETCH];
@@ -60,6 +62,7 @@ final class NewRows implements Execution {
                     }
                     return rows.next() ? Slice.of(rows) : null;
                 },
+                restored ? UnaryOperator.identity() : inputs.work().shape()::check,
                 insertInto(inputs));
     }
 
@@ -90,7 +93,7 @@ final class NewRows implements Execution {
                 if (row == null) {
                     return true;
                 }
-                inHand = shape.check(row);
+                inHand = check.apply(row);
             }
             store.accept(inHand);
             turn.spend(1, inHand.length());

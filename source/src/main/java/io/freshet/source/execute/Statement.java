@@ -72,6 +72,10 @@ public final class Statement {
         return template instanceof WriterProtocol.LoadTemplate;
     }
 
+    boolean isRestore() {
+        return template instanceof WriterProtocol.LoadTemplate load && load.restored();
+    }
+
     TableShape shape() {
         return shape;
     }
@@ -99,7 +103,7 @@ public final class Statement {
             compiled = switch (template) {
                 case WriterProtocol.WriteTemplate write -> compile(write.write(), null);
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
-                case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
+                case WriterProtocol.LoadTemplate load -> new Compiled(inputs -> NewRows.ofLoad(inputs, load.restored()), null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
                 case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);

@@ -25,6 +25,7 @@ public final class Workspace {
     private int depth;
 
     private boolean onlyLoads = true;
+    private boolean restores;
 
     /**
      * An empty workspace.
@@ -39,6 +40,11 @@ public final class Workspace {
     /** Whether committing it takes no longer than a turn. */
     public boolean isSmall() {
         return loggedRows() <= MAX_SMALL_ROWS && loggedBytes() <= MAX_SMALL_BYTES;
+    }
+
+    /** Whether it loads rows of a backup. */
+    public boolean restores() {
+        return restores;
     }
 
     /** Whether it leaves fewer rows, changes no more than a small one does, and brings little of its own. */
@@ -177,6 +183,7 @@ public final class Workspace {
     /** The table as this transaction sees it. */
     TableWork open(Statement statement) {
         onlyLoads &= statement.isLoad();
+        restores |= statement.isRestore();
         TableWork work = find(statement.shape().definition().id());
         if (work == null) {
             work = new TableWork(context, statement.shape(), watched);
@@ -209,7 +216,9 @@ public final class Workspace {
     }
 
     void checkSize() {
-        context.checkWritten(byteSize());
+        if (!restores) {
+            context.checkWritten(byteSize());
+        }
     }
 
     private @Nullable TableWork find(long tableId) {

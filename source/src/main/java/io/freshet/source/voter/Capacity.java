@@ -68,7 +68,7 @@ final class Capacity {
         if (full != null) {
             return full;
         }
-        if (addedRows < 0 || (small && addedRows == 0)) {
+        if (addedRows < 0 || (small && addedRows == 0) || workspace.restores()) {
             return null;
         }
         if (!small || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {

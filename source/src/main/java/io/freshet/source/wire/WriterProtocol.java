@@ -135,7 +135,7 @@ public final class WriterProtocol {
     }
 
     @Tag(3)
-    public record LoadTemplate(TableDef table) implements Template {}
+    public record LoadTemplate(TableDef table, boolean restored) implements Template {}
 
     @Tag(4)
     public record DropTemplate(TableDef table) implements Template {}
