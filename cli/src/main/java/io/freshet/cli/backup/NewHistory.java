@@ -1,8 +1,6 @@
 package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
@@ -31,7 +29,6 @@ import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -118,14 +115,10 @@ public final class NewHistory {
      * nothing starts it, and the same command begins it afresh.
      */
     private void build(Path dir, ClusterConfig config, Filling filling) throws IOException {
-        require(
-                !Files.exists(dir) || isEmpty(dir) || Files.exists(new ClusterFolder(dir).unfinishedMark()),
-                dir + " exists already, and a new history needs a new folder");
+        UnfinishedMark.checkFree(dir);
         backup.verifyRows();
-        ClusterFolder folder = ClusterFolder.create(dir);
-        try (FileChannel mark = FileChannel.open(folder.unfinishedMark(), CREATE, WRITE)) {
-            require(mark.tryLock() != null, "another restore is running in " + dir);
-            Durably.syncWithName(folder.unfinishedMark());
+        try (UnfinishedMark mark = UnfinishedMark.claim(dir)) {
+            ClusterFolder folder = ClusterFolder.create(dir);
             clear(folder);
             try {
                 filling.fill(config);
@@ -134,7 +127,7 @@ public final class NewHistory {
                 FileTrees.delete(dir);
                 throw e;
             }
-            Durably.delete(folder.unfinishedMark());
+            mark.finish();
         }
     }
 
@@ -188,12 +181,6 @@ public final class NewHistory {
             bytes += size;
         }
         controller.restoreCatalog(changes.subList(from, changes.size())).join();
-    }
-
-    private static boolean isEmpty(Path dir) throws IOException {
-        try (Stream<Path> entries = Files.list(dir)) {
-            return entries.findAny().isEmpty();
-        }
     }
 
     /** Stops and deletes all that an attempt has made, but for its mark. */

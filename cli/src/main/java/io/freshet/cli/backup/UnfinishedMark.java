@@ -1,0 +1,94 @@
+package io.freshet.cli.backup;
+
+import static io.freshet.cli.CommandException.require;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.runtime.real.Durably;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/**
+ * One restore's right to delete all that is in a folder. The mark is locked while that runs. It gets its one byte once it has been
+ * seen to be alone in the folder, so whatever is beside a mark that has the byte was made by a restore that did not finish.
+ */
+final class UnfinishedMark implements Closeable {
+    private final Path file;
+
+    /** Closing any other channel to the file would give up the lock. */
+    private final FileChannel channel;
+
+    private UnfinishedMark(Path file, FileChannel channel) {
+        this.file = file;
+        this.channel = channel;
+    }
+
+    /** Refuses at once a folder that can't be claimed. It changes nothing, and may not hold for long. */
+    static void checkFree(Path dir) throws IOException {
+        Path file = new ClusterFolder(dir).unfinishedMark();
+        if (Files.exists(dir) && !Files.exists(file) && !isAlone(file)) {
+            throw taken(dir);
+        }
+    }
+
+    static UnfinishedMark claim(Path dir) throws IOException {
+        checkFree(dir);
+        Path file = ClusterFolder.create(dir).unfinishedMark();
+        FileChannel.open(file, CREATE, WRITE).close();
+        Object identity = identityOf(file);
+        UnfinishedMark mark = new UnfinishedMark(file, FileChannel.open(file, WRITE));
+        try {
+            mark.take(dir, identity);
+            return mark;
+        } catch (IOException | RuntimeException e) {
+            mark.close();
+            throw e;
+        }
+    }
+
+    private void take(Path dir, Object identity) throws IOException {
+        require(channel.tryLock() != null, "another restore is running in " + dir);
+        // The restore that had the lock until now may have finished, and deleted the file that was opened.
+        if (!Files.exists(file) || !identityOf(file).equals(identity)) {
+            throw taken(dir);
+        }
+        if (channel.size() == 0 && !isAlone(file)) {
+            Durably.delete(file);
+            throw taken(dir);
+        }
+        channel.write(ByteBuffer.allocate(1), 0);
+        channel.force(true);
+        Durably.syncWithName(file.resolveSibling(""));
+    }
+
+    /** The cluster may serve from now on. */
+    void finish() throws IOException {
+        Durably.delete(file);
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private static Object identityOf(Path file) throws IOException {
+        return Files.getAttribute(file, "unix:ino");
+    }
+
+    private static boolean isAlone(Path file) throws IOException {
+        try (Stream<Path> entries = Files.list(file.resolveSibling(""))) {
+            return entries.allMatch(file::equals);
+        }
+    }
+
+    private static CommandException taken(Path dir) {
+        return new CommandException(dir + " exists already, and a new history needs a new folder");
+    }
+}

@@ -1,0 +1,47 @@
+package io.freshet.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.cli.cluster.ClusterFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnfinishedMarkTest {
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aFolderIsClaimedAgainOnlyUntilItsRestoreHasFinished() throws IOException {
+        try (UnfinishedMark _ = UnfinishedMark.claim(dir)) {
+            Files.createFile(dir.resolve("rows"));
+        }
+        try (UnfinishedMark again = UnfinishedMark.claim(dir)) {
+            again.finish();
+        }
+
+        assertThatThrownBy(() -> UnfinishedMark.claim(dir)).hasMessageContaining("exists already");
+    }
+
+    /** As when the folder is filled between a restore's look at it and its making the mark. */
+    @Test
+    void aMarkThatCameAfterTheRestGivesNoRight() throws IOException {
+        Files.createFile(dir.resolve("rows"));
+        Path mark = Files.createFile(new ClusterFolder(dir).unfinishedMark());
+
+        assertThatThrownBy(() -> UnfinishedMark.claim(dir)).hasMessageContaining("exists already");
+        assertThat(mark).doesNotExist();
+    }
+
+    @Test
+    void otherProcessesSeeTheLock() throws IOException {
+        try (UnfinishedMark _ = UnfinishedMark.claim(dir)) {
+            Object inode = Files.getAttribute(new ClusterFolder(dir).unfinishedMark(), "unix:ino");
+
+            assertThat(Files.readString(Path.of("/proc/locks"))).contains(":" + inode + " ");
+        }
+    }
+}
