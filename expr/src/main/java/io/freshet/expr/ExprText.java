@@ -31,8 +31,7 @@ public final class ExprText {
             case Expr.Now _ -> "now()";
             case Expr.Cast cast -> text(cast.operand());
             case Expr.Call call
-            when UNSEEN.contains(call.name()) ->
-                text(call.arguments().getFirst());
+            when UNSEEN.contains(call.name()) -> text(call.arguments().getFirst());
             case Expr.Call call
             when call.arguments().size() == 2
                     && !Character.isJavaIdentifierStart(call.name().charAt(0)) -> infix(call, call.name());

@@ -82,7 +82,17 @@ public record Upstream(
 
     public Upstream copied(long position) {
         return new Upstream(
-                relation, columnIds, retypes, position, replaces, heirs, collation, encoding, guardsWholeRows, sqlName, otherKey);
+                relation,
+                columnIds,
+                retypes,
+                position,
+                replaces,
+                heirs,
+                collation,
+                encoding,
+                guardsWholeRows,
+                sqlName,
+                otherKey);
     }
 
     public Upstream with(Heirs others) {
@@ -96,11 +106,22 @@ public record Upstream(
                 collation,
                 encoding,
                 guardsWholeRows,
-                sqlName, otherKey);
+                sqlName,
+                otherKey);
     }
 
     public Upstream describing(String name, @Nullable List<Integer> key) {
         return new Upstream(
-                relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, guardsWholeRows, name, key);
+                relation,
+                columnIds,
+                retypes,
+                copiedAt,
+                replaces,
+                heirs,
+                collation,
+                encoding,
+                guardsWholeRows,
+                name,
+                key);
     }
 }

@@ -47,7 +47,8 @@ class CursorZoneTest {
             client.run(
                     "BEGIN",
                     LIMA,
-                    DECLARE.formatted("SELECT g FROM generate_series(1, 3) g WHERE to_timestamp(g)::date < '1970-01-01'"),
+                    DECLARE.formatted(
+                            "SELECT g FROM generate_series(1, 3) g WHERE to_timestamp(g)::date < '1970-01-01'"),
                     TOKYO);
             assertThat(client.error(FETCH)).isEqualTo("0A000");
         }

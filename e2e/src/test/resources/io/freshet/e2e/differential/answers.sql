@@ -200,3 +200,4 @@ SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 1e308 PRECEDING AND 1e308 FOLL
 SELECT coalesce(2, a), coalesce(2, a) + 1, grouping(coalesce(2, a)) FROM (VALUES (1), (3)) t (a) GROUP BY ROLLUP (coalesce(2, a)) ORDER BY 1
 SELECT count(*) FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b OR true) HAVING b OR true
 SELECT b, NOT NOT b, (NOT NOT b)::text FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b, NOT NOT b) ORDER BY 1, 2
+SELECT coalesce(2, a) + 1 FROM (VALUES (1), (3)) t (a) WHERE a > 5 GROUP BY ROLLUP (coalesce(2, a))

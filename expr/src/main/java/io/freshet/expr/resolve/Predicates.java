@@ -3,7 +3,6 @@ package io.freshet.expr.resolve;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
-import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -11,7 +10,6 @@ import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.value.ArrayValues;
-import io.freshet.expr.value.Times;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -68,9 +66,10 @@ final class Predicates {
         String test = CitextCalls.operator(symbol, left.type());
         List<SqlType> types = testOperandTypes(test, left.type(), element);
         List<SqlType> wanted = List.of(types.get(0), types.get(1).array());
-        List<Expr> given = Comparison.ofSymbol(test) != null && types.get(0).kind().category() == 'D'
-                ? List.of(widened(left, wanted.get(0)), widened(array, wanted.get(1)))
-                : List.of(left, array);
+        List<Expr> given =
+                Comparison.ofSymbol(test) != null && types.get(0).kind().category() == 'D'
+                        ? List.of(widened(left, wanted.get(0)), widened(array, wanted.get(1)))
+                        : List.of(left, array);
         List<Expr> operands = Exactness.checked(test, coercion.arguments(given, wanted));
         List<Expr> arguments = List.of(Exprs.text(test), operands.get(0), operands.get(1));
         return Evaluator.foldNode(new Expr.Call(all ? Builtins.ALL : Builtins.ANY, arguments, SqlType.BOOLEAN));
@@ -88,9 +87,7 @@ final class Predicates {
     private Expr comparand(Expr operand, SqlType own, SqlType other) {
         // A varchar already has the representation of text, and a bare column is what planners look for.
         boolean isText = operand.type().kind() == TypeKind.VARCHAR && own.kind() == TypeKind.TEXT;
-        return isText
-                ? operand
-                : widened(coercion.argument(operand, own), Comparisons.meetingType(own, other));
+        return isText ? operand : widened(coercion.argument(operand, own), Comparisons.meetingType(own, other));
     }
 
     /** The operand in the type that it is compared in. A date or timestamp may lie outside the range of that. */

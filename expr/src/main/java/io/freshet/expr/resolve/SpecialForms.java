@@ -39,7 +39,8 @@ final class SpecialForms {
 
     private Expr coalesce(List<Expr> arguments) {
         List<Expr> operands = resolver.unify("COALESCE", arguments);
-        return Evaluator.foldNode(new Expr.Coalesce(operands, operands.getFirst().type()));
+        return Evaluator.foldNode(
+                new Expr.Coalesce(operands, operands.getFirst().type()));
     }
 
     private Expr extreme(String name, List<Expr> arguments) {

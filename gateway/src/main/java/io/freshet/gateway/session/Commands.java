@@ -217,18 +217,19 @@ final class Commands {
         int width = open.columns().size();
         RowBatch.Builder rows = RowBatch.builder();
         session.portals.closeIfRowsAreLost(job, fetch.cursor(), open.cursor());
-        CompletableFuture<Long> read = open.beforeFetch(session, job).thenCompose(_ -> open.cursor()
-                .read(
-                        job,
-                        fetch.count(),
-                        row -> {
-                            if (!fetch.move()) {
-                                rows.add(1, row.data(), row.start(0), row.start(width) - row.start(0));
-                                Rows.checkMemory(rows.byteSize());
-                                job.memory().add(row.start(width) - row.start(0));
-                            }
-                        },
-                        Futures::done));
+        CompletableFuture<Long> read = open.beforeFetch(session, job)
+                .thenCompose(_ -> open.cursor()
+                        .read(
+                                job,
+                                fetch.count(),
+                                row -> {
+                                    if (!fetch.move()) {
+                                        rows.add(1, row.data(), row.start(0), row.start(width) - row.start(0));
+                                        Rows.checkMemory(rows.byteSize());
+                                        job.memory().add(row.start(width) - row.start(0));
+                                    }
+                                },
+                                Futures::done));
         return read.thenApply(count -> fetch.move()
                 ? new Result.Tag("MOVE " + count)
                 : new Result.Rows(open.columns(), portal.formats, cursor(rows), sent -> "FETCH " + sent));

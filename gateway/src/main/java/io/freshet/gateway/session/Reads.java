@@ -61,7 +61,8 @@ final class Reads {
                     .thenApply(feed -> result(statement, execution.rowsOf(new FeedRows(feed)), null));
         }
         // A statement that may set the zone itself has been planned for that.
-        if (planned.prepared().sessionCalls().stream().anyMatch(call -> call.name().equals(SystemFunctions.SET_CONFIG))) {
+        if (planned.prepared().sessionCalls().stream()
+                .anyMatch(call -> call.name().equals(SystemFunctions.SET_CONFIG))) {
             return select(job, planned, bindings).thenApply(rows -> result(statement, execution.rowsOf(rows), null));
         }
         OpenQuery query = planned.prepared().statement() instanceof Bound.DeclareCursor
@@ -74,7 +75,8 @@ final class Reads {
     }
 
     private static Result.Rows result(Bound.Rows statement, RowSource rows, @Nullable ZonedRows zoned) {
-        return new Result.Rows(statement.columns(), Formats.TEXT, new RowCursor(rows), count -> "SELECT " + count, zoned);
+        return new Result.Rows(
+                statement.columns(), Formats.TEXT, new RowCursor(rows), count -> "SELECT " + count, zoned);
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {

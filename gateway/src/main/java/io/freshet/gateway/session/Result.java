@@ -27,7 +27,12 @@ sealed interface Result {
      * @param tag the command tag, given the number of rows sent
      * @param zoned null unless they are a query's
      */
-    record Rows(List<ColumnDef> columns, Formats formats, RowCursor cursor, LongFunction<String> tag, @Nullable ZonedRows zoned)
+    record Rows(
+            List<ColumnDef> columns,
+            Formats formats,
+            RowCursor cursor,
+            LongFunction<String> tag,
+            @Nullable ZonedRows zoned)
             implements Result {
         Rows(List<ColumnDef> columns, Formats formats, RowCursor cursor, LongFunction<String> tag) {
             this(columns, formats, cursor, tag, null);

@@ -44,8 +44,8 @@ public record OpenQuery(Planned planned, List<Expr.Column> kept) {
         if (kept.isEmpty() || !(select.plan() instanceof Plan.Project(Plan input, List<Expr> outputs))) {
             return planned;
         }
-        Plan wider =
-                new Plan.Project(input, Stream.concat(outputs.stream(), kept.stream()).toList());
+        Plan wider = new Plan.Project(
+                input, Stream.concat(outputs.stream(), kept.stream()).toList());
         return planned.with(
                 planned.prepared().sessionCalls(),
                 new Bound.Select(select.columns(), wider, select.order(), select.offset(), select.limit()));

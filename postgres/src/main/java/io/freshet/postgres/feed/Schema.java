@@ -136,7 +136,9 @@ public final class Schema {
     private static Followed described(Followed table) {
         List<String> key = table.published().otherKey();
         return table.with(table.upstream()
-                .describing(table.published().sqlName(), key == null ? null : placesOf(key, table.table().columns())));
+                .describing(
+                        table.published().sqlName(),
+                        key == null ? null : placesOf(key, table.table().columns())));
     }
 
     /** Where the column was in the table's last definition, or -1. */
@@ -286,8 +288,6 @@ public final class Schema {
     }
 
     private static List<Integer> placesOf(List<String> key, List<ColumnDef> columns) {
-        return key.stream()
-                .map(part -> ColumnDef.indexOf(columns, part))
-                .toList();
+        return key.stream().map(part -> ColumnDef.indexOf(columns, part)).toList();
     }
 }

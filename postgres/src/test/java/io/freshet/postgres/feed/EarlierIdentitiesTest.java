@@ -165,7 +165,8 @@ class EarlierIdentitiesTest {
                 List.of(),
                 List.of(),
                 null,
-                null, null);
+                null,
+                null);
     }
 
     /** As release 0.2.0 defined it, with the identity that it gave to an oid. */

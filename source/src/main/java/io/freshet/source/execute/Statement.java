@@ -103,7 +103,8 @@ public final class Statement {
             compiled = switch (template) {
                 case WriterProtocol.WriteTemplate write -> compile(write.write(), null);
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
-                case WriterProtocol.LoadTemplate load -> new Compiled(inputs -> NewRows.ofLoad(inputs, load.restored()), null);
+                case WriterProtocol.LoadTemplate load ->
+                    new Compiled(inputs -> NewRows.ofLoad(inputs, load.restored()), null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
                 case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);

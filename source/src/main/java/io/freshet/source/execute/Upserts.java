@@ -7,7 +7,6 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
-import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Padding;
 import io.freshet.plan.Write;
 import io.freshet.source.execute.Execution.Inputs;

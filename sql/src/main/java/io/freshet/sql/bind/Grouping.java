@@ -3,12 +3,15 @@ package io.freshet.sql.bind;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
@@ -69,7 +72,7 @@ final class Grouping {
         for (Expr key : written.stream()
                 .flatMap(List::stream)
                 .filter(Collections.<Expr>newSetFromMap(new IdentityHashMap<>())::add)
-                .sorted(Comparator.comparing(key -> results.contains(key) ? results.indexOf(key) : results.size()))
+                .sorted(Comparator.comparingInt(key -> results.contains(key) ? results.indexOf(key) : results.size()))
                 .toList()) {
             Expr spelling = Unwritten.bare(level.unwritten.marked(key));
             spellings.add(spelling);
@@ -107,7 +110,8 @@ final class Grouping {
     List<Field> rewriteResults(List<Field> fields) {
         Set<Expr> seen = new HashSet<>();
         return Lists.map(
-                fields, field -> field.with(seen.add(field.value()) ? rewriteWhole(field.value()) : rewrite(field.value())));
+                fields,
+                field -> field.with(seen.add(field.value()) ? rewriteWhole(field.value()) : rewrite(field.value())));
     }
 
     /** A column that a primary key determines is a key too, but not one of the query's. */
@@ -150,8 +154,7 @@ final class Grouping {
             return key;
         }
         if (!asKey.apply(plain).equals(plain) && !Exprs.columns(plain).isEmpty()) {
-            // A key that simplifies to a constant has an expression of its own, and is that constant anywhere else.
-            return Simplified.of(plain);
+            return constantKey(Simplified.of(plain));
         }
         if (marked instanceof Column column) {
             return column(column);
@@ -163,6 +166,21 @@ final class Grouping {
         UnaryOperator<Expr> inside = part -> part.mapChildren(
                 child -> Unwritten.bare(child) instanceof Expr.Literal ? child : withKeys(child, lenient));
         return Unwritten.isMarked(marked) ? marked.mapChildren(inside) : inside.apply(marked);
+    }
+
+    /**
+     * A key that simplifies to a constant has an expression of its own. Anywhere else PostgreSQL takes that constant from one of
+     * the group's rows, whatever its set.
+     */
+    private Expr constantKey(Expr constant) {
+        Column rows = level.aggregates.computeIfAbsent(
+                new Level.Aggregation(AggregateCall.of(AggregateKind.COUNT, List.of(), SqlType.INT8), List.of()),
+                _ -> context.ids.fresh(SqlType.INT8));
+        return Conditions.choose(
+                new Expr.Compare(Comparison.GREATER, rows, Exprs.int8(0)),
+                constant,
+                Exprs.nullOf(constant.type()),
+                constant.type());
     }
 
     private boolean readsOnlyKeys(Expr expression) {
@@ -236,8 +254,9 @@ final class Grouping {
     /** Whether it reads only one table, whose whole primary key is in every set. */
     private boolean isDetermined(Expr value) {
         return names.ranges().stream()
-                .anyMatch(range -> range.keys().stream().anyMatch(key -> sets.stream().allMatch(set -> set.containsAll(key)))
-                        && Exprs.readsOnly(value, ColumnIds.usedBy(Field.values(range.fields()))::get));
+                .anyMatch(range ->
+                        range.keys().stream().anyMatch(key -> sets.stream().allMatch(set -> set.containsAll(key)))
+                                && Exprs.readsOnly(value, ColumnIds.usedBy(Field.values(range.fields()))::get));
     }
 
     private Column addToEverySet(Expr key) {

@@ -119,7 +119,9 @@ final class OutputList {
 
     /** Two spellings of a key that reads a column are one key, even if it simplifies to a constant. */
     private Expr hiddenConstant(Expr value, Map<Expr, Integer> copies) {
-        return copies.containsKey(value) && !Exprs.columns(value).isEmpty() ? asKey(value) : ownExpression(value, copies);
+        return copies.containsKey(value) && !Exprs.columns(value).isEmpty()
+                ? asKey(value)
+                : ownExpression(value, copies);
     }
 
     private Expr ownExpression(Expr value, Map<Expr, Integer> copies) {
