@@ -122,7 +122,7 @@ public final class ChangeStream implements AutoCloseable {
             boolean caughtUp = frame.length < MOST_SMALL_BYTES && System.nanoTime() - askedAt > PROMPT_READ.toNanos();
             ByteBuffer message = ByteBuffer.wrap(frame);
             if (frame[0] == 'w') {
-                decoder.onMessage(message.position(DATA_HEADER_BYTES));
+                decoder.onMessage(message.position(DATA_HEADER_BYTES), message.getLong(1));
             } else {
                 decoder.onProgress(message.getLong(1));
             }

@@ -68,7 +68,8 @@ final class Decoder implements Senders.Findings {
         }
     }
 
-    void onMessage(ByteBuffer message) throws SQLException, InterruptedException {
+    /** @param position where the record starts that it is about, if it is a change */
+    void onMessage(ByteBuffer message, long position) throws SQLException, InterruptedException {
         byte type = message.get();
         int at = message.position();
         switch (type) {
@@ -87,7 +88,7 @@ final class Decoder implements Senders.Findings {
             case 'T' -> {
                 if (!taken) {
                     entrants.giveUp();
-                    onTruncate(message);
+                    onTruncate(message, position);
                 }
             }
             default -> {} // Types and origins say nothing that is needed.
@@ -213,7 +214,7 @@ final class Decoder implements Senders.Findings {
         return !encoder.wasSurprised();
     }
 
-    private void onTruncate(ByteBuffer message) throws SQLException, InterruptedException {
+    private void onTruncate(ByteBuffer message, long position) throws SQLException, InterruptedException {
         int count = message.getInt();
         message.get();
         for (int i = 0; i < count; i++) {
@@ -222,7 +223,7 @@ final class Decoder implements Senders.Findings {
                 doubt(sender.table(), "partitions of it were truncated");
             } else if (sender != null) {
                 finishPiece();
-                outbox.add(new Outbox.Truncation(sender.table().id(), commitStart), 0);
+                outbox.add(new Outbox.Truncation(sender.table().id(), commitStart, position), 0);
             }
         }
     }

@@ -37,8 +37,8 @@ public final class Outbox {
     /** Part of a big transaction. */
     public record Piece(byte[] edits, long committed) implements Item {}
 
-    /** The big transaction on its way deletes all of a table's rows. */
-    public record Truncation(long tableId, long committed) implements Item {}
+    /** The big transaction on its way deletes all of a table's rows, by the record that starts at a position. */
+    public record Truncation(long tableId, long committed, long record) implements Item {}
 
     public record Seal(Mark mark) implements Item {}
 

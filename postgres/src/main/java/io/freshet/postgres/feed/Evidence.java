@@ -36,8 +36,8 @@ final class Evidence {
     }
 
     /**
-     * Whether a table that is not in doubt may be kept only if the stream truncates it. With no TOAST table, enough moves
-     * between tablespaces make a rewrite look like that.
+     * Whether a table that is not in doubt may be kept only with a proof from {@link Truncations}. With no TOAST table, enough
+     * moves between tablespaces make a rewrite look like a TRUNCATE.
      */
     static boolean needsTruncation(Layout.Table old, Layout.Table now) {
         return now.leaves().stream()

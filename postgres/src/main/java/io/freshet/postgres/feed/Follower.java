@@ -57,7 +57,7 @@ final class Follower {
             new Snapshot(bench, sessions, server).take(control, watch, kin);
         }
         try (Copies copies = new Copies(bench, server)) {
-            TableKeeper keeper = new TableKeeper(bench, control, copies, continuity);
+            TableKeeper keeper = new TableKeeper(bench, control, copies, continuity, new Truncations(sessions, server, control));
             Standing log = bench.log().standing();
             if (log.misfitTable() != null
                     && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {

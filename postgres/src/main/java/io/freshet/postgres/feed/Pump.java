@@ -18,6 +18,7 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.source.log.Changes;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -156,7 +157,7 @@ final class Pump {
     private Outcome followTables(List<Outbox.Item> items, long upto) throws SQLException, Stall, InterruptedException {
         Map<Long, String> doubts = new HashMap<>();
         Set<Integer> describing = new HashSet<>();
-        Set<Long> truncated = new HashSet<>();
+        List<Outbox.Truncation> truncated = new ArrayList<>();
         boolean strangers = false;
         for (Outbox.Item item : items) {
             if (item instanceof Outbox.Doubt doubt && keeper.has(doubt.tableId()) && !copies.has(doubt.tableId())) {
@@ -164,7 +165,7 @@ final class Pump {
             } else if (item instanceof Outbox.Description(int xid)) {
                 describing.add(xid);
             } else if (item instanceof Outbox.Truncation truncation) {
-                truncated.add(truncation.tableId());
+                truncated.add(truncation);
             }
             strangers |= item instanceof Outbox.Stranger;
         }
@@ -242,9 +243,9 @@ final class Pump {
                 inPieces = false;
                 bench.log().append(new Command.Seal(mark.end(), mark.xid(), mark));
             }
-            case Outbox.Truncation(long tableId, long committed)
+            case Outbox.Truncation(long tableId, long committed, long _)
             when copies.has(tableId) -> copies.doubt(tableId, committed, "it was truncated");
-            case Outbox.Truncation(long tableId, long _)
+            case Outbox.Truncation(long tableId, long _, long _)
             when keeper.has(tableId) -> bench.log().sweep(tableId, false);
             case Outbox.Doubt doubt
             when copies.has(doubt.tableId()) -> copies.doubt(doubt.tableId(), doubt.committed(), doubt.reason());

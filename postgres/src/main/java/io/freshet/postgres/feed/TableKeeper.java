@@ -43,10 +43,8 @@ final class TableKeeper {
     private final Session control;
     private final Copies copies;
     private final Continuity continuity;
+    private final Truncations truncations;
     private final Map<Long, Long> unusedSinceNanos = new HashMap<>();
-
-    /** The tables whose new files have been put down to a TRUNCATE, by id, and the position by which it must have come. */
-    private final Map<Long, Long> truncatedBy = new HashMap<>();
 
     private long tidiedAtNanos = System.nanoTime();
     private Origin origin;
@@ -55,7 +53,7 @@ final class TableKeeper {
     /** The very object that the ledger was last found to agree with. */
     private @Nullable Layout agreed;
 
-    TableKeeper(Workbench bench, Session control, Copies copies, Continuity continuity) {
+    TableKeeper(Workbench bench, Session control, Copies copies, Continuity continuity, Truncations truncations) {
         this.bench = bench;
         this.log = bench.log();
         this.control = control;
@@ -63,11 +61,12 @@ final class TableKeeper {
         this.origin = Check.notNull(log.standing().origin(), "the origin");
         this.ledger = Ledger.of(log.standing()).orElseThrow();
         this.continuity = continuity;
+        this.truncations = truncations;
         for (Followed table : ledger.tables()) {
             if (log.standing().head() < origin.describedAt()
                     && table.earlier() != null
                     && Evidence.needsTruncation(table.earlier(), table.published())) {
-                truncatedBy.put(table.id(), origin.describedAt());
+                truncations.expect(table.id(), origin.describedAt());
             }
         }
     }
@@ -125,7 +124,7 @@ final class TableKeeper {
             } else if (now != null) {
                 kept.put(now.oid(), since);
                 if (Evidence.needsTruncation(known.published(), now)) {
-                    truncatedBy.put(known.id(), position);
+                    truncations.expect(known.id(), position);
                 }
             }
         }
@@ -142,15 +141,13 @@ final class TableKeeper {
     }
 
     /**
-     * The tables that a stream which has come this far should have truncated and has not, each with the reason to copy it.
+     * The tables whose new files a stream that has come this far has not accounted for, each with the reason to copy it.
      *
-     * @param truncated the ids of those that its latest batch truncates
+     * @param latest those of its latest batch
      */
-    Map<Long, String> untruncated(Set<Long> truncated, long upto) {
-        truncatedBy.keySet().removeIf(id -> truncated.contains(id) || !has(id));
-        return truncatedBy.entrySet().stream()
-                .filter(table -> table.getValue() <= upto)
-                .collect(Collectors.toMap(Map.Entry::getKey, _ -> Evidence.REWRITTEN));
+    Map<Long, String> untruncated(List<Outbox.Truncation> latest, long upto) throws SQLException {
+        return truncations.unproven(latest, upto, ledger.tables(), origin.history()).stream()
+                .collect(Collectors.toMap(id -> id, _ -> Evidence.REWRITTEN));
     }
 
     /** The server has been promoted, and its history continues the log's. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
 
 /**
- * Looks for commits in a server's own log files, as a physical standby would read them. That needs no slot.
+ * Looks for records in a server's own log files, as a physical standby would read them. That needs no slot.
  *
  * @param session opened for replication, on a server whose log is past what is asked for; it serves one question
  * @param timeline the one on which the server's history passed there
@@ -56,6 +56,14 @@ public record WalFiles(Session session, int timeline) {
                                     .putInt(xid)
                                     .put(name)
                                     .array());
+        }
+    }
+
+    /** A file of a relation, as the log names it in the record that makes it and in each that changes it. */
+    public record DataFile(int tablespace, int database, int number) {
+        private DataFile inOtherByteOrder() {
+            return new DataFile(
+                    Integer.reverseBytes(tablespace), Integer.reverseBytes(database), Integer.reverseBytes(number));
         }
     }
 
@@ -136,6 +144,24 @@ public record WalFiles(Session session, int timeline) {
             ids.add(record.getInt());
         }
         return ids;
+    }
+
+    /** Those of these files of one database that the log names between two positions. */
+    public Set<DataFile> named(Set<DataFile> files, long from, long upto) throws SQLException {
+        int database = files.iterator().next().database();
+        Set<DataFile> found = new HashSet<>();
+        int[] words = new int[3];
+        read(from, position -> position < upto, (_, next) -> {
+            for (int i = 0; i < words.length; i++) {
+                int incoming = i + 1 < words.length ? words[i + 1] : next;
+                words[i] = words[i] >>> Byte.SIZE | incoming << (Integer.SIZE - Byte.SIZE);
+            }
+            if (words[1] == database || words[1] == Integer.reverseBytes(database)) {
+                DataFile file = new DataFile(words[0], words[1], words[2]);
+                Stream.of(file, file.inOtherByteOrder()).filter(files::contains).forEach(found::add);
+            }
+        });
+        return found;
     }
 
     /** The ids of those of these transactions that may have committed between two records' ends. */

@@ -24,8 +24,12 @@ public record WalPages(long pageBytes, long segmentBytes) {
 
     /** Where the last stretch of log before a record's end starts. It stays in one file, which is blank after a switch. */
     long startOfStretchBefore(long end) {
-        long inFile = end % segmentBytes;
-        return end - (inFile == 0 ? segmentBytes : Math.min(inFile, STRETCH_BYTES));
+        return Math.max(startOfFileBefore(end), end % segmentBytes == 0 ? 0 : end - STRETCH_BYTES);
+    }
+
+    /** Where the file starts that has the last byte before this position. */
+    public long startOfFileBefore(long end) {
+        return (end - 1) / segmentBytes * segmentBytes;
     }
 
     boolean isInHeader(long position) {
