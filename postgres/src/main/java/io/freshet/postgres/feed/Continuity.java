@@ -11,9 +11,10 @@ import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Proves that servers still have the history that the log has taken, where no stream can: when the slot is gone, or a
  * server that is not decoded has restarted. A server can't be restored while it runs, so the log keeps the runs that were
- * seen with its history. Any other must show the last commit in its log files, or a slot that was saved after it.
+ * seen with its history, and how far. Any other must show the last commit in its log files, or a slot that was saved after it.
  */
 final class Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
@@ -35,6 +36,9 @@ final class Continuity {
 
     /** The runs of primaries whose log files have been searched. */
     private final Set<Long> searched = new HashSet<>();
+
+    /** By run, the last match of a standby's log that has been weighed. */
+    private final Map<Long, Long> weighed = new HashMap<>();
 
     /** @param server the one that is read */
     Continuity(Workbench bench, Sessions sessions, SourceDef.Server server) {
@@ -68,7 +72,7 @@ final class Continuity {
             return followed;
         }
         boolean primaryProves = !primary.isEmpty() && proves(primary.getFirst(), origin, log);
-        if (proves(own, origin, log) || (primaryProves && !followed.isEmpty())) {
+        if (proves(own, origin, log) || (primaryProves && !followed.isEmpty()) || isVouchedFor(own, survey, origin, log)) {
             return followed;
         }
         if (primaryProves) {
@@ -81,10 +85,10 @@ final class Continuity {
     }
 
     /** A stream proves that its server has the last commit, but says nothing of DDL since. Throws if views have shown that. */
-    boolean hasLastAlteration(Session control) throws SQLException, Stall {
+    boolean hasAlterations(Session control) throws SQLException, Stall {
         Standing log = bench.log().standing();
         return Ledger.of(log).map(Ledger::altered).isEmpty()
-                || hasLastAlteration(own(bench.servers().within(PATIENCE), control), log);
+                || hasAlterations(own(bench.servers().within(PATIENCE), control), log);
     }
 
     /** What a later run of a server must show, to have the DDL that has committed by this position. */
@@ -97,31 +101,47 @@ final class Continuity {
         }
     }
 
-    /** The runs that the log should add to those it has seen, now that the stream has come this far. */
-    List<Long> newlySeen(Origin origin, long head) throws Stall {
+    /** The origin with all that has been learnt of other runs, now that the stream has come this far. */
+    Origin withNewlySeen(Origin origin, long head) throws Stall {
         Survey survey = bench.servers().within(RECENTLY);
         Sighting own = survey.from(server)
                 .filter(seen -> origin.hasSeen(seen.startedAt()))
                 .orElse(null);
-        List<Long> runs = new ArrayList<>();
+        Origin later = origin;
         for (Sighting seen : survey.answering()) {
+            long run = seen.startedAt();
             if (own == null
-                    || origin.hasSeen(seen.startedAt())
+                    || origin.vouchesFor(run, seen.standby(), Long.MAX_VALUE)
                     || !seen.timeline().equals(origin.timeline())
                     || seen.history().isRivalOf(origin.history())) {
                 continue;
             }
-            if (logs.shared(own, head, seen) > 0) {
+            if (seen.standby() && origin.hasSeen(run)) {
+                later = withLatestMatch(later, run, bench.servers().sharedBy(own, seen));
+                continue;
+            }
+            long shared = logs.shared(own, head, seen);
+            if (shared > 0) {
                 LOG.info(
                         "Server {} has the history of source {}",
                         seen.server(),
                         bench.source().name());
-                runs.add(seen.startedAt());
-            } else if (seen.equals(survey.primary()) && searched.add(seen.startedAt())) {
+                later = seen.standby() ? later.seeing(run, shared) : later.seeing(List.of(run));
+            } else if (seen.equals(survey.primary()) && searched.add(run)) {
                 stopIfErased(seen);
             }
         }
-        return runs;
+        return later;
+    }
+
+    /** A standby is compared whenever its spare slot is moved. That is logged only if it makes it a proof, as of a quiet source. */
+    private Origin withLatestMatch(Origin origin, long run, long shared) {
+        if (shared <= weighed.getOrDefault(run, 0L)) {
+            return origin;
+        }
+        weighed.put(run, shared);
+        long needed = lastTaken(bench.log().standing());
+        return shared >= needed && !origin.vouchesFor(run, true, needed) ? origin.seeing(run, shared) : origin;
     }
 
     private Sighting own(Survey survey, Session control) throws SQLException, Stall {
@@ -131,34 +151,52 @@ final class Continuity {
                 .orElseThrow(() -> Stall.waiting(Confidential.mark(server) + " does not answer"));
     }
 
-    /** A server that has recycled that part of its log has neither an earlier slot nor an earlier commit to show. */
-    private boolean hasLastAlteration(Sighting seen, Standing log) throws SQLException, Stall {
+    /** Returns false if it lacks only DDL that no view has shown. */
+    private boolean hasAlterations(Sighting seen, Standing log) throws SQLException, Stall {
+        Ledger.Alteration shown = Ledger.shownIn(log).orElse(null);
+        if (shown != null && !mayHave(seen, shown, seen.standby())) {
+            throw Survey.erased(bench.source(), log);
+        }
         Ledger.Alteration last = Ledger.of(log).map(Ledger::altered).orElse(null);
-        if (last == null || last.digest() == null) {
+        return last == null || last.equals(shown) || mayHave(seen, last, false);
+    }
+
+    /** A server that has recycled that part of its log has neither an earlier slot nor an earlier commit to show. */
+    private boolean mayHave(Sighting seen, Ledger.Alteration alteration, boolean mayLag) throws SQLException {
+        if (alteration.digest() == null) {
             return true;
         }
-        boolean shown = Ledger.shownIn(log).isPresent();
         try {
-            Long digest = logs.digestBefore(seen, last.position());
-            if (digest == null ? shown && seen.standby() : digest.equals(last.digest())) {
-                return true;
-            }
+            Long digest = logs.digestBefore(seen, alteration.position());
+            return digest == null ? mayLag : digest.equals(alteration.digest());
         } catch (SQLException e) {
             if (Sessions.isOutage(e)) {
                 throw e;
             }
             return true;
         }
-        if (shown) {
-            throw Survey.erased(bench.source(), log);
-        }
-        return false;
     }
 
-    /** A standby that was seen while it lagged may have followed a restored primary since, so its log files come first. */
+    /** Its log files come first, since only they can show that commits are lost. */
     private boolean proves(Sighting seen, Origin origin, Standing log) throws SQLException, Stall {
-        boolean wasSeen = origin.hasSeen(seen.startedAt());
-        return (wasSeen && !seen.standby()) || hasLastCommit(seen, log) || wasSeen || hasLaterSlot(seen, log);
+        Slot.State slot = seen.slot();
+        long needed = lastTaken(log);
+        return hasLastCommit(seen, log)
+                || origin.vouchesFor(seen.startedAt(), seen.standby(), needed)
+                || (slot != null && slot.confirmed() >= needed);
+    }
+
+    /** Whether another standby has a proof, and the same log as this server at a later position. */
+    private boolean isVouchedFor(Sighting own, Survey survey, Origin origin, Standing log) throws SQLException, Stall {
+        for (Sighting other : survey.answering()) {
+            if (other.standby()
+                    && !other.equals(own)
+                    && logs.shared(own, Math.min(own.position(), other.position()), other) >= lastTaken(log)
+                    && proves(other, origin, log)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void stopIfErased(Sighting primary) throws Stall {
@@ -171,7 +209,7 @@ final class Continuity {
 
     /** Throws if it is known not to have that, or the DDL that has been shown since. */
     private boolean hasLastCommit(Sighting seen, Standing log) throws SQLException, Stall {
-        hasLastAlteration(seen, log);
+        hasAlterations(seen, log);
         Mark mark = log.mark();
         Session session = sessions.openForReplication(seen.server(), PATIENCE);
         try {
@@ -193,8 +231,8 @@ final class Continuity {
         }
     }
 
-    private static boolean hasLaterSlot(Sighting seen, Standing log) {
-        Slot.State slot = seen.slot();
-        return slot != null && slot.confirmed() >= log.lastDecoded();
+    /** Where the last commit ends that the log has taken, or the last DDL that views may have shown. */
+    private static long lastTaken(Standing log) {
+        return Math.max(log.lastDecoded(), Ledger.lastShownIn(log));
     }
 }

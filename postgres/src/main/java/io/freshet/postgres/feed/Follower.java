@@ -103,7 +103,7 @@ final class Follower {
                 }
                 case SAME -> {
                     LOG.info("Decoding source {} from {}, after position {}", source.name(), server, log.head());
-                    keeper.see(List.of(control.startedAt()));
+                    keeper.see(keeper.origin().readFrom(control.startedAt(), log.head()));
                     stream.startConfirming();
                     yield pump.run(stream, log.head(), continuity);
                 }
@@ -116,7 +116,7 @@ final class Follower {
         if (ledger == null || ledger.isSuspect()) {
             return "an earlier release took its copy, which may be wrong";
         }
-        if (!continuity.hasLastAlteration(control)) {
+        if (!continuity.hasAlterations(control)) {
             return "a failover or restore erased DDL that no view had shown";
         }
         // The slot may hold changes from a time when the publication did not exist, which the server refuses to decode.

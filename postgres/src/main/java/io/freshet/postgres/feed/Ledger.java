@@ -8,6 +8,7 @@ import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param salt what new tables' and columns' identities are made with, if anything
  * @param formerNames those of tables that are gone or renamed
  * @param altered the last change of the tables since the snapshot, which no decoded commit may stand for
+ * @param alteredBefore the last of the earlier ones that the log had passed when the next was taken. No view shows the others.
  */
 record Ledger(
         long revision,
@@ -28,7 +30,8 @@ record Ledger(
         @Nullable Integer edition,
         @Nullable Long salt,
         @Nullable List<TableNames.Claim> formerNames,
-        @Nullable Alteration altered) {
+        @Nullable Alteration altered,
+        @Nullable Alteration alteredBefore) {
     /**
      * DDL that had committed by a position.
      *
@@ -47,7 +50,7 @@ record Ledger(
             List<Followed> tables,
             @Nullable Long salt,
             List<TableNames.Claim> formerNames) {
-        this(revision, stamp, tables, EDITION, salt, formerNames, null);
+        this(revision, stamp, tables, EDITION, salt, formerNames, null, null);
     }
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
@@ -77,20 +80,32 @@ record Ledger(
 
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
-        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition, salt, formerNames, altered);
+        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition, salt, formerNames, altered, alteredBefore);
     }
 
-    Ledger after(Alteration latest) {
-        return new Ledger(revision, stamp, tables, edition, salt, formerNames, latest);
+    /** @param head how far the log has come */
+    Ledger after(Alteration latest, long head) {
+        return new Ledger(revision, stamp, tables, edition, salt, formerNames, latest, passedBy(head).orElse(null));
     }
 
     Ledger remembering(List<TableNames.Claim> names) {
-        return new Ledger(revision, stamp, tables, edition, salt, names, altered);
+        return new Ledger(revision, stamp, tables, edition, salt, names, altered, alteredBefore);
     }
 
-    /** The last change of the log's tables, if views may have shown it. */
+    /** The last change of the log's tables that views may have shown. */
     static Optional<Alteration> shownIn(Standing log) {
-        return of(log).map(Ledger::altered).filter(last -> last.position() <= log.head());
+        return of(log).flatMap(ledger -> ledger.passedBy(log.head()));
+    }
+
+    /** The position by which that had committed, or 0. */
+    static long lastShownIn(Standing log) {
+        return shownIn(log).map(Alteration::position).orElse(0L);
+    }
+
+    private Optional<Alteration> passedBy(long head) {
+        return Stream.concat(Stream.ofNullable(altered), Stream.ofNullable(alteredBefore))
+                .filter(each -> each.position() <= head)
+                .findFirst();
     }
 
     /** The position that the log must reach before every table that has been copied can be read. */

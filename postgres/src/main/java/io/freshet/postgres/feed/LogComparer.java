@@ -81,6 +81,7 @@ final class LogComparer {
     private long compare(Sighting own, Sample sample, Sighting other) throws SQLException {
         Sample its = sampleOf(other, sample.end());
         if (its != null && its.digest() == sample.digest()) {
+            servers.noteShared(own, other, sample.end());
             return sample.end();
         }
         // A primary sends only what it has flushed, so it is never behind a server that follows it.

@@ -124,7 +124,7 @@ final class Pump {
                 return end;
             }
             check(stream, bench.source());
-            keeper.see(continuity.newlySeen(keeper.origin(), appended));
+            keeper.see(continuity.withNewlySeen(keeper.origin(), appended));
             if (appended < keeper.ledger().copiedAt()) {
                 bench.hastener().nudge();
             }

@@ -28,6 +28,11 @@ final class Servers {
     /** The pairs of runs whose logs have been found to differ. */
     private final Set<Set<Long>> apart = ConcurrentHashMap.newKeySet();
 
+    /** For each server, the last time that its log was found to be the same as another's. */
+    private final Map<SourceDef.Server, Match> matches = new ConcurrentHashMap<>();
+
+    private record Match(Set<Long> runs, long upto) {}
+
     Servers(
             SourceDef source,
             Sessions sessions,
@@ -77,6 +82,16 @@ final class Servers {
 
     boolean areApart(Sighting one, Sighting other) {
         return apart.contains(runsOf(one, other));
+    }
+
+    void noteShared(Sighting own, Sighting other, long upto) {
+        matches.put(other.server(), new Match(runsOf(own, other), upto));
+    }
+
+    /** How far the other's log was last found to be the same as this one's, or 0. */
+    long sharedBy(Sighting own, Sighting other) {
+        Match last = matches.get(other.server());
+        return last != null && last.runs().equals(runsOf(own, other)) ? last.upto() : 0;
     }
 
     private static Set<Long> runsOf(Sighting one, Sighting other) {

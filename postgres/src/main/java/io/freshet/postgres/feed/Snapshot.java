@@ -50,7 +50,7 @@ final class Snapshot {
      * Returns once the snapshot has been logged.
      *
      * @param control the session that {@code watch} belongs to
-     * @param kin other servers that have this one's history
+     * @param kin primaries that have this one's history
      */
     void take(Session control, CatalogWatch watch, List<Sighting> kin)
             throws SQLException, Stall, InterruptedException {
@@ -93,7 +93,7 @@ final class Snapshot {
                                     .filter(seen -> seen.timeline().equals(history.timeline()))
                                     .map(Sighting::startedAt)
                                     .toList())
-                            .seeing(List.of(control.startedAt()))));
+                            .readFrom(control.startedAt(), position)));
             log.flush();
         }
     }

@@ -194,9 +194,7 @@ record Survey(
 
     /** The position by which all that the log's tables show had committed. */
     private static long lastShown(Standing log) {
-        return Math.max(
-                log.lastCommit(),
-                Ledger.shownIn(log).map(Ledger.Alteration::position).orElse(0L));
+        return Math.max(log.lastCommit(), Ledger.lastShownIn(log));
     }
 
     static Stall erased(SourceDef source, Standing log) {

@@ -134,7 +134,7 @@ final class TableKeeper {
         List<Followed> tables = schema.follow(layout, position, table -> Optional.ofNullable(kept.get(table.oid())));
         Ledger next = ledger.with(tables).remembering(schema.formerNames(tables));
         if (next.revision() != ledger.revision()) {
-            next = next.after(continuity.alterationBy(position));
+            next = next.after(continuity.alterationBy(position), standing.head());
         }
         Long misfit = standing.misfitTable();
         return record(next, position, misfit != null && doubts.containsKey(misfit));
@@ -152,14 +152,14 @@ final class TableKeeper {
 
     /** The server has been promoted, and its history continues the log's. */
     void moveTo(History later) throws SQLException, InterruptedException {
-        origin = origin.on(later).seeing(List.of(control.startedAt()));
+        origin = origin.on(later).readFrom(control.startedAt(), log.standing().head());
         log.append(new Command.Follow(origin));
     }
 
-    /** These runs of servers have the log's history. */
-    void see(List<Long> runs) throws InterruptedException {
-        if (!runs.stream().allMatch(origin::hasSeen)) {
-            origin = origin.seeing(runs);
+    /** Takes this origin, which differs from the present one only in what is known of the servers' runs. */
+    void see(Origin later) throws InterruptedException {
+        if (!later.equals(origin)) {
+            origin = later;
             log.append(new Command.Follow(origin));
         }
     }

@@ -1,0 +1,57 @@
+package io.freshet.postgres.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.codec.Codec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OriginTest {
+    private static final long PRIMARY = 1;
+    private static final long FIRST = 2;
+    private static final long SECOND = 3;
+    private static final Timeline TIMELINE = new Timeline(7, 1);
+
+    private final Origin origin = new Origin(TIMELINE, 0, 10, new byte[0])
+            .seeing(List.of(PRIMARY))
+            .readFrom(FIRST, 10)
+            .seeing(SECOND, 20);
+
+    /** As folders of format 3 have it. */
+    @SuppressWarnings("ArrayRecordComponent") // None is compared.
+    record Earlier(Timeline timeline, long resyncs, byte[] layout, long describedAt, byte[] ledger, List<Long> runs) {}
+
+    @Test
+    void aStandbyVouchesOnlyAsFarAsItWasReadOrCompared() {
+        assertThat(origin.vouchesFor(SECOND, true, 20)).isTrue();
+        assertThat(origin.vouchesFor(SECOND, true, 21)).isFalse();
+        assertThat(origin.vouchesFor(SECOND, false, 21)).as("once promoted").isFalse();
+        assertThat(origin.vouchesFor(FIRST, true, 99)).isTrue();
+
+        Codec<Origin> codec = Codec.of(Origin.class);
+        Origin moved = codec.decode(codec.encode(origin.readFrom(SECOND, 30)));
+        assertThat(moved.vouchesFor(FIRST, true, 30)).isTrue();
+        assertThat(moved.vouchesFor(FIRST, true, 31)).isFalse();
+        assertThat(moved.vouchesFor(SECOND, true, 99)).isTrue();
+        assertThat(moved.vouchesFor(PRIMARY, false, 99)).isTrue();
+    }
+
+    @Test
+    void ofAnEarlierReleasesRunsOnlyPrimariesVouch() {
+        Origin earlier = Codec.of(Origin.class)
+                .decode(Codec.of(Earlier.class)
+                        .encode(new Earlier(TIMELINE, 0, new byte[0], 10, new byte[0], List.of(PRIMARY, FIRST))));
+        assertThat(earlier.vouchesFor(PRIMARY, false, 10)).isTrue();
+        assertThat(earlier.vouchesFor(FIRST, true, 10)).isFalse();
+    }
+
+    @Test
+    void theRunThatIsReadOutlastsAnyNumberOfOthers() {
+        Origin later = origin;
+        for (long run = 100; run < 200; run++) {
+            later = later.seeing(run, 20);
+        }
+        assertThat(later.hasSeen(SECOND)).isFalse();
+        assertThat(later.vouchesFor(FIRST, true, 99)).isTrue();
+    }
+}
