@@ -18,8 +18,21 @@ My first version let a primary that had been seen outrank an unseen one even whi
 **Cost.** Two short connections and 64 KB from each server, for each new run of a server and every 10 s for each spare slot. Just after a switch of log files it is a whole file.
 A primary with only one free WAL sender can't be compared, and `CREATE SOURCE` says so.
 
-**Left, by reading.** A standby that was seen while it lagged, and then follows a restored primary without a restart, still vouches for itself if its slot is lost and both have recycled the last commit. That would
+## A standby that lagged
+
+**How it showed.** By reading, the developer saw what was left. A standby that was seen while it lagged, and then follows a restored primary without a restart, still vouches for itself if its slot is lost and both have recycled the last commit. That would
 be a new snapshot with no stop. It can't mix two histories.
 
-**Shown, and open.** A tester who had not written the code did that while Freshet was down (`lagging-standby-hides-a-restore`). A row that the view had shown left it, and the source was `streaming`.
+A tester who had not written the code did that while Freshet was down (`lagging-standby-hides-a-restore`). A row that the view had shown left it, and the source was `streaming`.
 With that standby restarted, the source stopped and the view kept the row.
+
+**Cause.** A run was seen or not. But only a primary, and the standby that is being read, have all that the log takes afterwards.
+
+**Fix.** The log keeps how far each standby's run is known to have its history: to the end while it is read, and otherwise to where it was last read or compared. It is a proof only if that is past the last commit and the last DDL that views have shown.
+A slot must be past that DDL too. A later comparison is logged only when it makes a proof, so only for a quiet source. A standby with no proof of its own can borrow that of another whose log is the same.
+
+To trust only the standby that is read would have been simpler. It would have stopped an idle source whose other standby had every commit, and had only lost its slot.
+
+**Test.** `PostgresErasuresTest.aStandbyThatLaggedProvesNothingOnceItsSlotAndLogAreGone`, in which the source took a snapshot without the fix, and `OriginTest`. `theStandbyThatSentTheLastCommitNeedsNoSlotOrLog` guards the other side.
+
+**Cost.** One more stored field. A source now stops if its primary has restarted, the standby that it read is gone, and the other has lost its slot and its log with no comparison since the last commit. Nothing tells that from a restore.

@@ -11,7 +11,20 @@ The tablespace alone would not do, as a table can be moved back.
 
 **Cost.** Such a table is copied if it is truncated and has a column altered between two checks. The ledger has one more stored field.
 
-**Left, by reading.** Between two checks, a table would have to be truncated, made unlogged, written, made logged, moved to another tablespace and back, and have an index rebuilt or moved.
+## A TRUNCATE that hid a rewrite
 
-**Shown, and open.** A tester who had not written the code ran that chain in one transaction (`truncate-hides-an-unlogged-write`). The view kept 2 where PostgreSQL had 200, and the source was `streaming`.
+**How it showed.** By reading, the developer saw what was left. Between two checks, a table would have to be truncated, made unlogged, written, made logged, moved to another tablespace and back, and have an index rebuilt or moved.
+
+A tester who had not written the code ran that chain in one transaction (`truncate-hides-an-unlogged-write`). The view kept 2 where PostgreSQL had 200, and the source was `streaming`.
 The view was right with `DELETE` in place of `TRUNCATE`, and for a table with a `text` column. `RESYNC` mended it.
+
+**Cause.** Any `TRUNCATE` in the stream passed for the cause of the table's last file.
+
+**Fix.** The stream gives the position of each `TRUNCATE`'s record. `Truncations` reads the server's log backward from the last one, as a physical standby would, until it finds the present file named.
+If the file was there by then, nothing has rewritten the table since, whatever came before. If it isn't found within 64 MB, or that log is gone, the table is copied.
+
+More evidence from the catalog was weighed on paper, in PostgreSQL's source. A rewrite sets `relfrozenxid` as `TRUNCATE` does, and `reltuples` is the same after a rewrite of no rows. To copy every such table would have ended what the manual says of `TRUNCATE`.
+
+**Test.** A fourth case of the same test, which gave 2 for 3 without the fix. It also truncates twice with a switch of log files in between, which must not be copied.
+
+**Cost.** One short connection and 64 KB of log for each such `TRUNCATE`, and up to a few more if other sessions wrote much meanwhile.

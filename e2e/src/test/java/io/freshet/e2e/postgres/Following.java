@@ -26,6 +26,10 @@ import java.util.stream.Stream;
 
 /** A database of one test's own, which a shared Freshet cluster follows as a source of the same name. */
 final class Following implements AutoCloseable {
+    /** Writes over a megabyte to a server's log, and to no table. */
+    static final String FILL_LOG =
+            "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100)) FROM generate_series(1, 10000)";
+
     final String name;
     final PostgresCluster servers;
     /** Where writes go. */

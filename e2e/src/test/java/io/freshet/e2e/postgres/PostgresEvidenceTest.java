@@ -4,14 +4,12 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** DDL, and the loss of it, that leave a server looking as it would after something harmless. */
+/** DDL that leaves a server looking as it would after something harmless. */
 class PostgresEvidenceTest {
     private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
     private static final String REWRITE = "ALTER TABLE t ALTER n TYPE int USING n * 100";
@@ -44,10 +42,14 @@ class PostgresEvidenceTest {
             source.assertSame("moved_v", ALL);
             source.write(refill);
             source.assertSame("moved_v", ALL);
+            // The second keeps the first's file, which was made a megabyte earlier, in another file of the log.
+            source.write(refill + "SELECT pg_switch_wal(); " + Following.FILL_LOG + "; " + refill);
+            source.assertSame("moved_v", ALL);
             assertThat(source.copies()).isEmpty();
             for (String change : List.of(
                     unlogged + awayAndBack,
                     refill + REWRITE + awayAndBack,
+                    refill + unlogged + awayAndBack,
                     refill + unlogged + move.formatted("other"))) {
                 source.write(change);
                 source.assertSame("moved_v", ALL);
@@ -134,150 +136,5 @@ class PostgresEvidenceTest {
                             .equals(List.of("null")));
             assertThat(source.read("TABLE tenants_v")).containsExactly("acme");
         }
-    }
-
-    @Test
-    void aFailoverThatErasesOnlyDdlStopsTheSource() {
-        try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.prepare("unaltered", servers, TABLE)) {
-            PostgresServer late = servers.standby();
-            run(servers.createSourceOnPrimary("unaltered"));
-            showACommit(source);
-            source.awaitStandby();
-            late.stop("fast");
-            showARewrite(source);
-            servers.primary().stop("immediate");
-            late.startAgain();
-            late.promote();
-            passTheOldHead(source, late);
-            run("ALTER SOURCE unaltered SET (primary '%s')".formatted(servers.url(late, "unaltered")));
-            assertStops(source);
-        }
-    }
-
-    @Test
-    void aRestoreThatErasesOnlyDdlStopsTheSource() {
-        try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.prepare("rewound", servers, TABLE)) {
-            PostgresServer primary = servers.primary();
-            servers.standby().stop("fast");
-            run(servers.createSourceOnPrimary("rewound"));
-            showACommit(source);
-            primary.stop("fast");
-            primary.saveFiles();
-            primary.startAgain();
-            showARewrite(source);
-            servers.cut();
-            primary.stop("immediate");
-            primary.restoreFiles();
-            primary.startAgain();
-            passTheOldHead(source, primary);
-            servers.heal();
-            assertStops(source);
-        }
-    }
-
-    /** It was seen with the log's history, but before the DDL, and it has not been restarted since. */
-    @Test
-    void aStandbyThatFollowsARestoredPrimaryHidesNoErasedDdl() {
-        try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.prepare("relinked", servers, TABLE)) {
-            PostgresServer primary = servers.primary();
-            PostgresServer late = servers.addStandby("late");
-            run("CREATE SOURCE relinked FROM POSTGRES (primary '%s', standby '%s', standby '%s', publication 'freshet')"
-                    .formatted(
-                            servers.url(primary, source.name),
-                            servers.url(servers.standby(), source.name),
-                            servers.url(late, source.name)));
-            List.of(servers.standby(), late)
-                    .forEach(standby -> standby.await(
-                            "EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL)"));
-            showACommit(source);
-            String link = source.query(late, "SHOW primary_conninfo").getFirst();
-            late.set("primary_conninfo", "");
-            primary.stop("fast");
-            primary.saveFiles();
-            primary.startAgain();
-            showARewrite(source);
-
-            servers.cut();
-            servers.standby().stop("immediate");
-            primary.stop("immediate");
-            primary.restoreFiles();
-            primary.startAgain();
-            passTheOldHead(source, primary);
-            late.set("primary_conninfo", link.replace("'", "''"));
-            // The primary's own log would give it away.
-            servers.relay(late).heal();
-            TestCluster.await(
-                    "the source stops, or copies the table again",
-                    () -> source.status("state").equals("stopped")
-                            || source.copies().size() > 1);
-            assertThat(source.status("waiting_for")).contains("erased commits");
-            servers.heal();
-        }
-    }
-
-    /** The catalog is read ahead of the stream, so no view has shown this. But its column has been taken. */
-    @Test
-    void ddlThatIsErasedBeforeTheStreamHasComeToItLeavesNothing() {
-        try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.prepare("redone", servers, TABLE)) {
-            PostgresServer primary = servers.primary();
-            servers.standby().stop("fast");
-            run(servers.createSourceOnPrimary("redone"));
-            showACommit(source);
-            primary.stop("fast");
-            primary.saveFiles();
-            primary.startAgain();
-            source.assertSame("redone_v", ALL);
-            String sender = source.query(primary, "SELECT active_pid FROM pg_replication_slots WHERE active")
-                    .getFirst();
-            Program.run(List.of("sh", "-c", "kill -STOP " + sender)).succeeded();
-            try {
-                source.write("ALTER TABLE t ADD added int DEFAULT 5");
-                TestCluster.await(
-                        "the column is taken",
-                        () -> run("SELECT column_name FROM information_schema.columns WHERE table_schema = 'redone'")
-                                .contains("added"));
-                servers.cut();
-            } finally {
-                Program.run(List.of("sh", "-c", "kill -CONT " + sender)).succeeded();
-            }
-            primary.stop("immediate");
-            primary.restoreFiles();
-            primary.startAgain();
-            source.write("ALTER TABLE t ADD added int DEFAULT 7");
-            passTheOldHead(source, primary);
-            servers.heal();
-            source.assertSame("redone.t", ALL);
-        }
-    }
-
-    private static void showACommit(Following source) {
-        source.createView(source.name + "_v", ALL);
-        source.assertSame(source.name + "_v", ALL);
-        source.write("INSERT INTO t VALUES (2, 2)");
-        source.assertSame(source.name + "_v", ALL);
-    }
-
-    private static void showARewrite(Following source) {
-        source.write(REWRITE);
-        source.assertSame(source.name + "_v", ALL);
-    }
-
-    private static void passTheOldHead(Following source, PostgresServer server) {
-        server.execute(
-                source.name,
-                "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100)) FROM generate_series(1, 10000)");
-    }
-
-    private static void assertStops(Following source) {
-        String view = "TABLE " + source.name + "_v";
-        TestCluster.await(
-                "the source stops, or its view goes back",
-                () -> source.status("state").equals("stopped") || run(view).contains("1|1"));
-        assertThat(run(view)).containsExactly("1|100", "2|200");
-        assertThat(source.status("waiting_for")).contains("erased commits");
     }
 }

@@ -72,7 +72,9 @@ final class Continuity {
             return followed;
         }
         boolean primaryProves = !primary.isEmpty() && proves(primary.getFirst(), origin, log);
-        if (proves(own, origin, log) || (primaryProves && !followed.isEmpty()) || isVouchedFor(own, survey, origin, log)) {
+        if (proves(own, origin, log)
+                || (primaryProves && !followed.isEmpty())
+                || isVouchedFor(own, survey, origin, log)) {
             return followed;
         }
         if (primaryProves) {

@@ -85,7 +85,15 @@ record Ledger(
 
     /** @param head how far the log has come */
     Ledger after(Alteration latest, long head) {
-        return new Ledger(revision, stamp, tables, edition, salt, formerNames, latest, passedBy(head).orElse(null));
+        return new Ledger(
+                revision,
+                stamp,
+                tables,
+                edition,
+                salt,
+                formerNames,
+                latest,
+                passedBy(head).orElse(null));
     }
 
     Ledger remembering(List<TableNames.Claim> names) {

@@ -82,7 +82,7 @@ final class Truncations {
             removeNamedBefore(each.getKey(), each.getValue().keySet(), history);
             unproven.addAll(each.getValue().values());
         }
-        return unproven;
+        return List.copyOf(unproven);
     }
 
     private WalFiles.DataFile fileOf(Layout.Table table) throws SQLException {

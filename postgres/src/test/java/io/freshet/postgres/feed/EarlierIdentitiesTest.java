@@ -188,7 +188,7 @@ class EarlierIdentitiesTest {
     }
 
     private Ledger earlier(Followed... tables) {
-        Ledger ledger = new Ledger(1, "", List.of(tables), null, null, null, null);
+        Ledger ledger = new Ledger(1, "", List.of(tables), null, null, null, null, null);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, 1, ledger.definitions(), List.of()));
         return ledger;
     }

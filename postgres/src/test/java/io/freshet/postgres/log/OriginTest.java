@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.codec.Codec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class OriginTest {
@@ -19,7 +20,7 @@ class OriginTest {
 
     /** As folders of format 3 have it. */
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
-    record Earlier(Timeline timeline, long resyncs, byte[] layout, long describedAt, byte[] ledger, List<Long> runs) {}
+    record Earlier(Timeline timeline, long resyncs, byte[] layout, long describedAt, byte @Nullable [] ledger, @Nullable List<Long> runs) {}
 
     @Test
     void aStandbyVouchesOnlyAsFarAsItWasReadOrCompared() {
