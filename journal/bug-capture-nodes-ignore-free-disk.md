@@ -25,10 +25,23 @@ In a later run one node had room to open the source, and then no quorum, so `up`
 
 **Cost.** A node that starts on a nearly full disk doesn't vote for a big source until there is room.
 
-**Left, by reading.** A node's scratch files are freed when it starts. If they took more than the reserve, it opens the source and may fill the disk again. It then needs more disk, as its message says.
+## Scratch files that passed for room
 
-A tester who had not written the code could not show that, so it has no script. Under 0.2.0, on file systems of 600 MB, a transaction of 400 MB that repeated one value did not fill two disks in a minute. One of varied values filled one disk,
+**How it showed.** By reading, the developer saw what was left. A node's scratch files are freed when it starts. If they took more than the reserve, it opens the source and may fill the disk again. It then needs more disk, as its message says.
+
+A tester who had not written the code could not show that. Under 0.2.0, on file systems of 600 MB, a transaction of 400 MB that repeated one value did not fill two disks in a minute. One of varied values filled one disk,
 but the folders held 1 MB each once the cluster was stopped, and this build started with no node out of space in the next 15 s. Neither try reached a full log beside big scratch files.
+
+The developer then showed it with 20 MB of memory for tables and checkpoints put off (`capture-nodes-refill-their-disks-with-scratch`). On file systems of 900 MB, two nodes of 0.2.0 ended with 646 and 463 MB of scratch files.
+With this build both replayed their logs, and ended again within 10 s.
+
+**Fix.** A start measures the scratch files that it frees, and that space does not count as free until the sources are open. The figure is kept through further starts. `up` doesn't wait for capture nodes while one has a source unopened, since the others may have no quorum.
+
+To watch the disk and close the source in time was weighed on paper. It would be a race: those nodes went from the reserve to nothing in under 3 s.
+
+**Test.** `OpeningRoomTest` and `RocksMapTest.aStartCountsTheScratchThatItFrees`, which are of new code. The script failed without the fix.
+
+**Cost.** A node whose disk was nearly full when it stopped leaves a big source unopened, even if it could just have opened it.
 
 ## A copy's backlog
 

@@ -44,6 +44,7 @@ public final class CaptureNode implements Node {
     /** The names of the sources that are not hosted for lack of disk, by id. */
     private final Map<Long, String> unopened = new ConcurrentSkipListMap<>();
 
+    private final OpeningRoom room;
     private final long maxRowBytes;
     private final boolean hasRealServers;
     /** While a dropped source is being stopped, another that may have its name is not started. */
@@ -54,6 +55,8 @@ public final class CaptureNode implements Node {
     private CaptureNode(Env env, @Nullable Feeders chosen) {
         this.env = env;
         this.hasRealServers = chosen == null;
+        this.room = new OpeningRoom(
+                env.disk(), env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES), env.disk().clearedBytes());
         this.controller = new ControllerClient(env, this::onCatalog);
         this.feeders = chosen != null
                 ? chosen
@@ -74,6 +77,11 @@ public final class CaptureNode implements Node {
         return new CaptureNode(env, feeders);
     }
 
+    /** Whether a node says that it has left a source unopened. */
+    public static boolean lacksRoom(NodeStatus status) {
+        return status.detail().contains(NO_ROOM);
+    }
+
     @Override
     public NodeStatus status() {
         List<NodeStatus> all =
@@ -86,7 +94,7 @@ public final class CaptureNode implements Node {
         String detail = Stream.concat(ofHosted, unopened.values().stream().map(name -> name + ": " + NO_ROOM))
                 .collect(Collectors.joining(", "));
         // The others' disks are likely to be as full, and a source that they have not opened has no quorum to wait for.
-        boolean ready = all.stream().allMatch(NodeStatus::ready) || isNearlyFull();
+        boolean ready = all.stream().allMatch(NodeStatus::ready) || room.isNearlyFull();
         return new NodeStatus(ready, all.stream().anyMatch(NodeStatus::leader), 0, detail);
     }
 
@@ -113,8 +121,11 @@ public final class CaptureNode implements Node {
                 }
             }
         }
-        untidy |= unopened.keySet()
-                .retainAll(catalog.followed().stream().map(SourceDef::id).toList());
+        if (unopened.keySet()
+                .retainAll(catalog.followed().stream().map(SourceDef::id).toList())) {
+            untidy = true;
+            room.forgetScratch();
+        }
         for (SourceDef source : catalog.followed()) {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
@@ -128,9 +139,8 @@ public final class CaptureNode implements Node {
         }
     }
 
-    /** To replay a log takes disk. A node that died of that at every start would host no other source, nor hear of a drop. */
     private boolean hasRoomToOpen(SourceDef source) {
-        if (!isNearlyFull() || env.disk().freeBytes() >= Guest.bytesOf(env.disk(), source)) {
+        if (room.suffices(Guest.bytesOf(env.disk(), source))) {
             unopened.remove(source.id());
             return true;
         }
@@ -138,10 +148,6 @@ public final class CaptureNode implements Node {
             LOG.warn("Source {} is {}. Free some space, or drop the source", source.name(), NO_ROOM);
         }
         return false;
-    }
-
-    private boolean isNearlyFull() {
-        return env.disk().freeBytes() < env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES);
     }
 
     /** The gateway has done this, unless it failed, or a slot was being made just then. */
@@ -157,6 +163,8 @@ public final class CaptureNode implements Node {
     private void tidy() {
         if (!unopened.isEmpty()) {
             onCatalog(controller.catalog());
+        } else if (!hosted.isEmpty() || !untidy) {
+            room.forgetScratch();
         }
         if (untidy && controller.isConnected()) {
             whenConfirmed(_ -> {

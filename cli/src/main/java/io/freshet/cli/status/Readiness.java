@@ -1,5 +1,6 @@
 package io.freshet.cli.status;
 
+import io.freshet.postgres.CaptureNode;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
@@ -38,7 +39,12 @@ public final class Readiness implements AutoCloseable {
     public Optional<String> whyNotServing(Predicate<NodeSpec> wanted) {
         ClusterConfig config = admin.config();
         Map<String, NodeStatus> statuses = admin.statuses();
-        List<NodeSpec> nodes = config.nodes().stream().filter(wanted).toList();
+        // A source that one capture node has no room to open may keep the others waiting until an operator acts.
+        boolean stuck = statuses.values().stream().anyMatch(CaptureNode::lacksRoom);
+        List<NodeSpec> nodes = config.nodes().stream()
+                .filter(wanted)
+                .filter(node -> !(stuck && node.role() == Role.CAPTURE && statuses.containsKey(node.name())))
+                .toList();
         return whyNotReady(nodes.stream().map(NodeSpec::name).toList(), statuses)
                 .or(() -> nodes.stream()
                         .filter(node -> votes(node.role()))

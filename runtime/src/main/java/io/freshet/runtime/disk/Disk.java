@@ -34,6 +34,11 @@ public interface Disk extends Scratch, ScratchFiles {
         paths.forEach(this::delete);
     }
 
+    /** The space that this start has freed by deleting the last one's scratch files. */
+    default long clearedBytes() {
+        return 0;
+    }
+
     /** Durably saves one of this disk's maps as new files, whose paths are {@code prefix} and their names. */
     List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix);
 

@@ -3,9 +3,12 @@ package io.freshet.runtime.real;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Operations on a folder and everything in it. */
@@ -41,6 +44,20 @@ public final class FileTrees {
                         .sorted()
                         .toList()
                 : List.of();
+    }
+
+    /** What deleting a folder would free: the size of the files that have no link outside it. */
+    static long ownBytes(Path root) throws IOException {
+        Map<Object, Integer> links = new HashMap<>();
+        long bytes = 0;
+        for (Path path : Files.exists(root) ? walk(root) : List.<Path>of()) {
+            if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+                    && links.merge(Files.getAttribute(path, "fileKey"), 1, Integer::sum)
+                            .equals(Files.getAttribute(path, "unix:nlink"))) {
+                bytes += Files.size(path);
+            }
+        }
+        return bytes;
     }
 
     private static List<Path> walk(Path root, FileVisitOption... options) throws IOException {

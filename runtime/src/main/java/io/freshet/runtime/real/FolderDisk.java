@@ -50,6 +50,7 @@ final class FolderDisk implements Disk {
     private final Path root;
     private final RocksMaps maps;
     private final AtomicLong scratchFiles = new AtomicLong();
+    private volatile long clearedBytes;
 
     FolderDisk(Path root) {
         this(root, _ -> {});
@@ -127,6 +128,11 @@ final class FolderDisk implements Disk {
     }
 
     @Override
+    public long clearedBytes() {
+        return clearedBytes;
+    }
+
+    @Override
     public DiskMap newMap() {
         return maps.create();
     }
@@ -191,6 +197,8 @@ final class FolderDisk implements Disk {
 
     /** Deletes what an earlier process left of its maps. Only the holder of the folder's lock may. */
     void clearScratch() {
+        Path scratch = root.resolve(SCRATCH);
+        clearedBytes = query("measure", scratch, () -> FileTrees.ownBytes(scratch));
         maps.clear();
     }
 

@@ -63,6 +63,17 @@ class RocksMapTest {
     }
 
     @Test
+    void aStartCountsTheScratchThatItFrees() throws IOException {
+        Path scratch = Files.createDirectories(folder.resolve("scratch/1"));
+        Files.createLink(folder.resolve("saved"), Files.write(scratch.resolve("kept"), new byte[100]));
+        Files.createLink(scratch.resolve("copy"), Files.write(scratch.resolve("shared"), new byte[20]));
+        Files.write(scratch.resolve("own"), new byte[3]);
+        FolderDisk disk = new FolderDisk(folder);
+        disk.clearScratch();
+        assertThat(disk.clearedBytes()).isEqualTo(23);
+    }
+
+    @Test
     void noFlippedBitOrMissingFileChangesWhatOpens() throws IOException {
         Disk disk = new FolderDisk(folder);
         DiskMap map = disk.newMap();
