@@ -2,7 +2,7 @@ package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.e2e.postgres.RandomSteps.Scope;
+import io.freshet.e2e.postgres.RandomTable.Scope;
 import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresServer;
 import java.sql.SQLException;

@@ -26,6 +26,7 @@ final class RandomSequence implements AutoCloseable {
     private final SplittableRandom random;
     private final Following source;
     private final String prefix;
+    private final RandomTable subject;
     private final RandomSteps steps;
     private final Map<String, Integer> tally;
     private final List<String> script = new ArrayList<>();
@@ -38,26 +39,27 @@ final class RandomSequence implements AutoCloseable {
     private @Nullable Subscriber visits;
 
     /** @param tally counts what was done and found, by kind */
-    RandomSequence(long seed, Following source, RandomSteps.Scope scope, Map<String, Integer> tally)
+    RandomSequence(long seed, Following source, RandomTable.Scope scope, Map<String, Integer> tally)
             throws SQLException {
         this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.source = source;
         this.prefix = "s" + seed + "_";
-        this.steps = new RandomSteps(random, prefix, scope);
+        this.subject = new RandomTable(random, prefix, scope);
+        this.steps = new RandomSteps(random, subject);
         this.tally = tally;
         this.upstream = connect();
         this.freshet = Following.freshet().connect(1 + (int) (seed % 2));
         Following.rows(freshet, "SET statement_timeout = '90s'");
-        List<String> statements = new ArrayList<>(steps.createType());
-        statements.addAll(steps.create(prefix + "t"));
+        List<String> statements = new ArrayList<>(subject.createType());
+        statements.addAll(subject.create(prefix + "t"));
         statements.add(
                 "CREATE TABLE %1$s (id int PRIMARY KEY, note text); INSERT INTO %1$s SELECT i, 'n' || i FROM generate_series(0, 30) i"
                         .formatted(other()));
-        statements.addAll(steps.publish(other()));
+        statements.addAll(subject.publish(other()));
         assertThat(run(String.join("; ", statements))).as(script.toString()).isTrue();
         this.table = UpstreamTable.find(upstream, 0, prefix + "t").orElseThrow();
-        run(steps.insert(table, table.name(), 0, 20));
+        run(subject.insert(table, table.name(), 0, 20));
     }
 
     /** Two views of the table, one of the first of those, and one of a table that nothing alters. */
@@ -68,7 +70,7 @@ final class RandomSequence implements AutoCloseable {
             define("CREATE", views.get(i).name, views.get(i).query(source.name, other()));
         }
         define("CREATE", prefix + "top", above(views.getFirst().name));
-        if (steps.hasMembers()) {
+        if (subject.hasMembers()) {
             define(
                     "CREATE",
                     prefix + "missed",
