@@ -26,7 +26,28 @@ logged as an error, so that nothing can show a wrong one, and the positions in b
 
 **Cost.** `freshet.changes` gives `72000` for such a row, where it did for the whole range.
 
-**Left.** The table is still copied if these rows take over half of the stream's time or 4 MB at once, or if gaps overlap for over a second, which would stall every other table. If that never stops, neither does the copying.
+## Rows that enter fast
 
-**Shown, and open.** A tester who had not written the code had 3,000 rows enter each second for 30 s, on a busy machine (`rows-entering-a-filter-fast-keep-a-table-copying`). A read that could wait 18 s timed out.
+**How it showed.** The table was still copied if these rows took over half of the stream's time or 4 MB at once, or if gaps overlapped for over a second.
+
+A tester who had not written the code had 3,000 rows enter each second for 30 s, on a busy machine (`rows-entering-a-filter-fast-keep-a-table-copying`). A read that could wait 18 s timed out.
 One new copy started in that time, so the script shows the stall, and not that copies repeat. Under `REPLICA IDENTITY FULL` the same load was followed with no copy.
+
+**Cause.** Each row took seven round trips, and each commit with a savepoint a connection. All that waited was in memory. So there were limits, and past them the way out was a copy, which the next such row spoiled.
+
+**Fix.** Rate and size no longer lead to a copy. `Lookahead` stands before the decoder and holds back the stream's own messages, on disk beyond 4 MB. Rows are looked up by the thousand in one query, and their values spill too.
+The decoder gets each insert with its values, so the outbox holds nothing back, and big transactions are cut by their real size.
+
+The commit record is no longer read for savepoints. A version that the stream can't name is right once the stream has passed the position of the lookup with no change to it. A standby shows a commit an instant
+before it counts it as replayed, so there the stream must pass one more record, unless none has come.
+
+By reading, three more things had the table copied for as long as they went on, and no longer do: a `TRUNCATE` of any other table, a new Relation message such as follows every `ANALYZE`, and a key whose equality is an extension's.
+
+To complete the inserts in the outbox, with lookups put off, was weighed on paper. A piece's size would not have been known when it was cut.
+
+**Test.** `PostgresFiltersTest.anyNumberOfRowsCanEnterAtOnce` and `aTruncateEndsTheValuesOfItsOwnTableOnly`. Without the fix both had the table copied. The script's read was answered, with no copy.
+
+**Cost.** Such a commit waits up to 5 ms for others to be looked up with. If the server can't give the rows as fast as they enter, the whole source lags, where one table used to be copied.
+
+**Left.** The table is copied if more rows wait at once than a sixteenth of the heap can keep track of, at about 400 bytes each, or if the disk has no room for them. It also is if gaps overlap for over a second. No position
+then has values that anyone knows, and to wait would stall every other table.

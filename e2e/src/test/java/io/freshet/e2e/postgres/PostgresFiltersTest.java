@@ -4,6 +4,7 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.e2e.TestCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +76,64 @@ class PostgresFiltersTest {
             }
             assertThat(subscriber.changesUpTo(source.positionAfterCommits())).isNotEmpty();
             assertThat(subscriber.hasEnded()).isFalse();
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    /** The values of the first, and the changes that come before its rows' last versions, take more than is kept in memory. */
+    @Test
+    void anyNumberOfRowsCanEnterAtOnce() {
+        try (Following source = follow("thronged")) {
+            source.write(
+                    "INSERT INTO t SELECT i, 0, repeat(md5(i::text), 70), repeat('n', 2100) FROM generate_series(10, 3999) i");
+            behindAPause(
+                    source,
+                    "UPDATE t SET stage = 1 WHERE id < 3000",
+                    "INSERT INTO t SELECT i, 1, repeat('b', 3000) FROM generate_series(4000, 5999) i",
+                    "UPDATE t SET stage = 2 WHERE id % 3 = 0 AND id < 3000",
+                    """
+                    DO $$ BEGIN FOR i IN 3000..3999 LOOP
+                        BEGIN UPDATE t SET stage = 1 WHERE id = i; EXCEPTION WHEN others THEN RAISE; END;
+                        COMMIT;
+                    END LOOP; END $$""",
+                    "ANALYZE t; UPDATE t SET n = id WHERE id % 2 = 0");
+            source.assertSame("thronged_v", DIGESTS);
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void aTruncateEndsTheValuesOfItsOwnTableOnly() {
+        try (Following source = follow("swept")) {
+            source.write("CREATE TABLE u (id int PRIMARY KEY, s text); ALTER PUBLICATION freshet ADD TABLE u");
+            TestCluster.await(
+                    "the table is taken",
+                    () -> run("SELECT table_name FROM information_schema.tables WHERE table_schema = 'swept'")
+                            .contains("u"));
+            source.read("TABLE swept.u");
+            behindAPause(source, "UPDATE t SET stage = 1 WHERE id < 3", "TRUNCATE u", "UPDATE t SET n = 1");
+            source.assertSame("swept_v", DIGESTS);
+            behindAPause(
+                    source,
+                    "UPDATE t SET stage = 1 WHERE id = 3",
+                    "TRUNCATE t; INSERT INTO t VALUES (3, 1, 'another')");
+            source.assertSame("swept_v", DIGESTS);
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRowIsFoundByAKeyOfAnExtensionsType() {
+        try (Following source = Following.start(
+                "pathed",
+                Following.shared(1),
+                "CREATE EXTENSION ltree",
+                "CREATE TABLE t (path ltree, stage int, body text STORAGE EXTERNAL, PRIMARY KEY (path, stage))",
+                "INSERT INTO t VALUES ('a.b', 0, repeat('b', 3000)), ('a.c', 0, repeat('c', 3000))",
+                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (stage > 0)")) {
+            source.read("TABLE pathed.t");
+            source.write("UPDATE t SET stage = 1");
+            source.assertSame("pathed.t", "TABLE t");
             assertThat(source.copies()).isEmpty();
         }
     }

@@ -2,9 +2,11 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -30,16 +32,22 @@ public final class ChangeStream implements AutoCloseable {
 
     private static final int MOST_SMALL_BYTES = 256;
     private static final int STATUS_BYTES = 34;
-    private static final int DATA_HEADER_BYTES = 25;
-    private static final int REPLY_WANTED_AT = 17;
 
     /**
      * Where to start, and where to put what is decoded.
      *
      * @param outbox restarted at the log's head
      * @param log gives where the committed log stands
+     * @param sessions for asking the same server about rows; the caller closes them
+     * @param files makes one for what can't be decoded yet
      */
-    public record Job(Overlap overlap, Outbox outbox, Supplier<Standing> log, EnteringRows entering) {}
+    public record Job(
+            Overlap overlap,
+            Outbox outbox,
+            Supplier<Standing> log,
+            Sessions sessions,
+            SourceDef.Server server,
+            Supplier<BlockFile> files) {}
 
     private final Session session;
     private final CopyDual copy;
@@ -77,8 +85,10 @@ public final class ChangeStream implements AutoCloseable {
                 .daemon()
                 .name(Thread.currentThread().getName() + "-decode")
                 .start(() -> {
-                    try {
-                        read(new Decoder(job, this::awaitRoom, codePage));
+                    EnteringRows rows = new EnteringRows(job.sessions(), job.server(), () -> sendStatus(false));
+                    try (Lookahead ahead =
+                            new Lookahead(job, rows, codePage, new Decoder(job, this::awaitRoom, codePage))) {
+                        read(ahead);
                     } catch (SQLException | InterruptedException | RuntimeException e) {
                         failure = e;
                     }
@@ -111,22 +121,21 @@ public final class ChangeStream implements AutoCloseable {
         }
     }
 
-    private void read(Decoder decoder) throws SQLException, InterruptedException {
+    private void read(Lookahead ahead) throws SQLException, InterruptedException {
         CopyFrames frames = new CopyFrames(session, copy);
         while (true) {
+            if (ahead.isGathering() && !frames.isReady()) {
+                ahead.lookUp();
+            }
             long askedAt = System.nanoTime();
-            byte[] frame = frames.nextMessage(DATA_HEADER_BYTES + Decoder.CHANGE_HEADER_BYTES);
-            if (frame == null) {
+            byte[] bytes = frames.nextMessage(Frame.HEADER_BYTES + Tuples.HEADER_BYTES);
+            if (bytes == null) {
                 throw new SQLException("the server ended the stream");
             }
-            boolean caughtUp = frame.length < MOST_SMALL_BYTES && System.nanoTime() - askedAt > PROMPT_READ.toNanos();
-            ByteBuffer message = ByteBuffer.wrap(frame);
-            if (frame[0] == 'w') {
-                decoder.onMessage(message.position(DATA_HEADER_BYTES), message.getLong(1));
-            } else {
-                decoder.onProgress(message.getLong(1));
-            }
-            sendStatus(frame[0] == 'k' && frame[REPLY_WANTED_AT] != 0);
+            boolean caughtUp = bytes.length < MOST_SMALL_BYTES && System.nanoTime() - askedAt > PROMPT_READ.toNanos();
+            Frame frame = new Frame(bytes);
+            ahead.accept(frame);
+            sendStatus(frame.wantsReply());
             if (caughtUp) {
                 outbox.linger(GATHERING);
             }

@@ -55,6 +55,22 @@ final class CopyFrames {
         return next(out -> shortenChange(headerBytes, out));
     }
 
+    /** Whether more has come, or does within a millisecond. */
+    boolean isReady() throws SQLException {
+        try {
+            // Under TLS only a read can tell, which the driver would try once a second.
+            wire.setMinStreamAvailableCheckDelay(0);
+            return wire.hasMessagePending();
+        } catch (IOException e) {
+            throw broken(e);
+        }
+    }
+
+    private static SQLException broken(IOException cause) {
+        return new SQLException(
+                "the connection broke: " + cause.getMessage(), SqlState.CONNECTION_FAILURE.code(), cause);
+    }
+
     private byte @Nullable [] next(Shortener shortener) throws SQLException {
         try {
             // The driver would go on from a notice or a changed setting to the next message.
@@ -72,7 +88,7 @@ final class CopyFrames {
                 }
             }
         } catch (IOException e) {
-            throw new SQLException("the connection broke: " + e.getMessage(), SqlState.CONNECTION_FAILURE.code(), e);
+            throw broken(e);
         }
         return copy.readFromCopy();
     }

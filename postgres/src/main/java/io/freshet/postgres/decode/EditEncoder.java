@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
@@ -15,9 +16,8 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -99,19 +99,18 @@ public final class EditEncoder {
         return was;
     }
 
-    /** The text of each of the key's columns by its name, or nothing unless they were all sent. */
-    Map<String, String> keyTexts(Fields fields) {
-        Map<String, String> texts = new LinkedHashMap<>();
+    /** Null unless the table has a key, and all of it was sent. */
+    @Nullable
+    RowKey rowKey(Fields fields) {
+        StringJoiner packed = new StringJoiner(RowKey.SEPARATOR);
         for (int place : keyPlaces) {
             int field = fieldOfPlace[place];
             if (fields.count() != fieldCount || fields.length(field) < 0) {
-                return Map.of();
+                return null;
             }
-            texts.put(
-                    table.columns().get(place).name(),
-                    new String(fields.data(), fields.offset(field), fields.length(field), UTF_8));
+            packed.add(new String(fields.data(), fields.offset(field), fields.length(field), ISO_8859_1));
         }
-        return texts;
+        return keyPlaces.length == 0 ? null : new RowKey(table.id(), packed.toString());
     }
 
     void insert(Fields fields, RowBuilder out) {

@@ -1,158 +1,217 @@
 package io.freshet.postgres.decode;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.core.storage.Slice;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
-import io.freshet.postgres.server.WalFiles;
 import io.freshet.postgres.server.WalPages;
 import io.freshet.source.log.Changes;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Asks the decoded server about the rows of {@link Entrants}. An error is no answer. */
-public final class EnteringRows {
+/** Asks the decoded server for the rows of {@link Entrants}, many at a time. The stream waits meanwhile. */
+@SuppressWarnings("InlineFormatString") // Long queries read better with names.
+final class EnteringRows {
+    private static final Logger LOG = LoggerFactory.getLogger(EnteringRows.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(2);
     private static final int MOST_POLLS = 1000;
-    private static final String LIMITS = "SET lock_timeout = '100ms'; SET statement_timeout = '2s'";
+    private static final String WRITER = "xmin";
 
-    /** The stream waits for each answer. It spends at most half of its time so, and this much more at a stretch. */
-    private static final Duration ALLOWANCE = Duration.ofSeconds(3);
+    /** An extension's operator is not on the search path, and no other would find a row by its index. */
+    private static final String COLUMNS = """
+            SELECT attnum, attname, coalesce((
+              SELECT 'OPERATOR(' || oprnamespace::regnamespace || '.' || oprname || ')'
+              FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod
+                JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
+                JOIN pg_operator o ON o.oid = amopopr
+              WHERE opcintype = atttypid AND opcdefault AND amname = 'btree' AND amopstrategy = 3
+                AND has_schema_privilege(oprnamespace, 'USAGE')), '=')
+            FROM pg_attribute WHERE attrelid = %d AND attnum > 0""";
 
     /**
-     * A row as its table has it now.
-     *
-     * @param row null if none has that key
-     * @param writer the transaction or savepoint that wrote it last
-     * @param position how far the server had come by then
+     * A primary shows an asynchronous commit before it has flushed it. A standby shows one just before it counts it as
+     * replayed, so the stream must pass the next record too, unless none has come.
      */
-    record Found(@Nullable Slice row, int writer, long position) {
-        int bytes() {
-            return row == null ? 0 : row.length();
-        }
+    private static final String POSITION = """
+            SELECT pg_is_in_recovery(),
+                   CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0',
+                   (SELECT pg_last_wal_receive_lsn() - '0/0' FROM pg_stat_wal_receiver)""";
+
+    /** Takes a row, encoded for its table. */
+    interface Sink {
+        /**
+         * @param writer the transaction or savepoint that wrote it last
+         * @param position as {@link #find} will give it
+         * @return false if it has no room for more, or has had a row with that key
+         */
+        boolean accept(RowKey key, byte[] row, int writer, long position);
     }
 
-    private interface Question<T> {
-        Optional<T> ask() throws SQLException, InterruptedException;
+    /** Keeps the stream's own session alive. */
+    interface Pulse {
+        void send() throws SQLException;
     }
+
+    private record Column(int number, String name, String equality) {}
 
     private final Sessions sessions;
     private final SourceDef.Server server;
+    private final Pulse pulse;
     private @Nullable Session session;
     private WalPages pages = new WalPages(1, 1);
     private long restedAtNanos = System.nanoTime();
 
     /** The caller closes the sessions. */
-    public EnteringRows(Sessions sessions, SourceDef.Server server) {
+    EnteringRows(Sessions sessions, SourceDef.Server server, Pulse pulse) {
         this.sessions = sessions;
         this.server = server;
+        this.pulse = pulse;
     }
 
-    /** The row whose key's columns have these texts, once this committed transaction shows. */
-    Optional<Found> find(Followed table, Map<String, String> key, int xid) throws InterruptedException {
-        return ask(() -> {
-            if (session == null) {
-                session = sessions.open(server, TIMEOUT);
-                session.execute(LIMITS);
-                pages = WalPages.of(session);
-            }
-            // A primary sends a commit before it shows it.
-            for (int polls = 0; !session.visibility().hadEnded(xid); polls++) {
-                if (polls == MOST_POLLS) {
-                    return Optional.empty();
-                }
-                Thread.sleep(POLL);
-            }
-            session.execute(Publication.BEGIN + "; " + TableCopier.lockOf(table));
-            Optional<Found> found =
-                    hasItsColumnsNames(session, table.published()) ? read(session, table, key) : Optional.empty();
-            session.execute("COMMIT");
-            return found;
-        });
-    }
-
-    /** The ids of the savepoints of the transaction whose commit starts here. */
-    Set<Integer> savepointsAt(long commitStart) throws InterruptedException {
-        return this.<Set<Integer>>ask(() -> {
-                    Session reading = sessions.openForReplication(server, TIMEOUT);
-                    try {
-                        return Optional.of(
-                                new WalFiles(reading, reading.timeline().number()).subtransactionsAt(commitStart));
-                    } finally {
-                        reading.abort();
-                    }
-                })
-                .orElse(Set.of());
-    }
-
-    private <T> Optional<T> ask(Question<T> question) throws InterruptedException {
+    /**
+     * Gives the sink the rows that have these keys, in a snapshot that sees these committed transactions. After a failure it
+     * refuses for as long as that took, so that a server which is slow to fail leaves the stream half of its time.
+     *
+     * @return the position by which every commit ends that the snapshot sees, or null if it failed
+     */
+    @Nullable
+    Long find(Followed table, List<RowKey> keys, Set<Integer> xids, Sink sink) throws InterruptedException {
         long begun = System.nanoTime();
-        if (restedAtNanos - begun > ALLOWANCE.toNanos()) {
-            return Optional.empty();
+        if (begun - restedAtNanos < 0) {
+            return null;
         }
         try {
-            return question.ask();
+            if (session == null) {
+                session = sessions.open(server, TIMEOUT);
+                session.execute("SET lock_timeout = '100ms'");
+                pages = WalPages.of(session);
+            }
+            awaitVisible(session, new HashSet<>(xids));
+            session.execute(Publication.BEGIN + "; " + TableCopier.lockOf(table));
+            String condition = hasOneOf(session, table.published(), keys);
+            long position = position(session);
+            read(
+                    TableCopier.select(session, table, fieldsOf(table), condition),
+                    table,
+                    Set.copyOf(keys),
+                    position,
+                    sink);
+            session.execute("COMMIT");
+            return position;
         } catch (SQLException e) {
+            LOG.warn(
+                    "Could not read the rows that entered the filter of {}: {}",
+                    table.published(),
+                    Sessions.describe(e));
             if (session != null) {
+                session.cancel();
                 session.abort();
                 session = null;
             }
-            return Optional.empty();
-        } finally {
-            restedAtNanos = (restedAtNanos - begun > 0 ? restedAtNanos : begun) + 2 * (System.nanoTime() - begun);
+            restedAtNanos = 2 * System.nanoTime() - begun;
+            return null;
         }
     }
 
-    private Optional<Found> read(Session session, Followed table, Map<String, String> key) throws SQLException {
-        // The first comparison finds the row by its index, and the second tells it from those that only equal it.
-        String hasKey = key.entrySet().stream()
-                .map(part -> "%1$s = %2$s AND concat(%1$s) = %2$s COLLATE \"C\""
-                        .formatted(Session.identifier(part.getKey()), Session.literal(part.getValue())))
-                .collect(Collectors.joining(" AND "));
-        List<Long> writers =
-                session.all("SELECT xmin FROM " + table.published().from() + " WHERE " + hasKey, row -> row.getLong(1));
-        if (writers.size() != 1) {
-            return Optional.of(new Found(null, 0, position(session)));
+    /** A primary sends a commit before it shows it. */
+    private void awaitVisible(Session session, Set<Integer> xids) throws SQLException, InterruptedException {
+        for (int polls = 0; polls < MOST_POLLS; polls++) {
+            pulse.send();
+            xids.removeIf(session.visibility()::hadEnded);
+            if (xids.isEmpty()) {
+                return;
+            }
+            Thread.sleep(POLL);
         }
-        EditEncoder encoder = new EditEncoder(table.table(), table.columnNames());
-        RowBuilder inserts = new RowBuilder();
-        CopyFrames frames = TableCopier.select(session, table, hasKey + " AND xmin = '" + writers.getFirst() + "'");
+        throw new SQLException("a commit is still not visible");
+    }
+
+    private void read(CopyFrames frames, Followed table, Set<RowKey> keys, long position, Sink sink)
+            throws SQLException {
+        EditEncoder encoder = new EditEncoder(table.table(), fieldsOf(table));
+        Fields fields = new Fields();
         for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
-            encoder.insertLine(line, inserts);
+            pulse.send();
+            RowKey key = encoder.rowKey(fields.readLine(line));
+            // The server also gives rows whose keys are only equal to one of these.
+            if (key == null || !keys.contains(key)) {
+                continue;
+            }
+            RowBuilder inserts = new RowBuilder();
+            encoder.insert(fields, inserts);
+            Changes insert = Changes.of(inserts.toBytes());
+            if (encoder.wasSurprised() || !insert.next()) {
+                throw new SQLException("a row does not suit its description");
+            }
+            int writer =
+                    Integer.parseUnsignedInt(new String(fields.data(), fields.offset(0), fields.length(0), US_ASCII));
+            if (!sink.accept(key, Check.notNull(insert.newRow(), "the row").toBytes(), writer, position)) {
+                throw new SQLException("the disk has no room for them, or two have one key");
+            }
         }
-        Changes insert = Changes.of(inserts.toBytes());
-        return !insert.next() || encoder.wasSurprised()
-                ? Optional.empty()
-                : Optional.of(new Found(
-                        Check.notNull(insert.newRow(), "the row"),
-                        writers.getFirst().intValue(),
-                        position(session)));
     }
 
-    /** A primary shows an asynchronous commit before it has flushed it. */
     private long position(Session session) throws SQLException {
-        return pages.endOfRecords(session.one(
-                "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0'",
-                row -> row.getLong(1)));
+        return session.one(
+                POSITION,
+                row -> row.getBoolean(1)
+                        ? row.getLong(2) + (row.getLong(2) == row.getLong(3) ? 0 : 1)
+                        : pages.endOfRecords(row.getLong(2)));
     }
 
-    private static boolean hasItsColumnsNames(Session session, Layout.Table table) throws SQLException {
-        return Set.copyOf(session.all(
-                        "SELECT attnum, attname FROM pg_attribute WHERE attrelid = " + table.oid(),
-                        row -> Map.entry(row.getInt(1), row.getString(2))))
-                .containsAll(table.columns().stream()
-                        .map(column -> Map.entry(column.number(), column.name()))
-                        .toList());
+    private static List<String> fieldsOf(Followed table) {
+        return Stream.concat(Stream.of(WRITER), table.columnNames().stream()).toList();
+    }
+
+    /** The first row of the list gives the others their types. */
+    private static String hasOneOf(Session session, Layout.Table table, List<RowKey> keys) throws SQLException {
+        Map<String, Column> present = session
+                .all(
+                        COLUMNS.formatted(table.oid()),
+                        row -> new Column(row.getInt(1), row.getString(2), row.getString(3)))
+                .stream()
+                .collect(Collectors.toMap(Column::name, column -> column));
+        for (Layout.Column described : table.columns()) {
+            Column column = present.get(described.name());
+            if (column == null || column.number() != described.number()) {
+                throw new SQLException("its columns have been renamed");
+            }
+        }
+        List<String> key = table.key();
+        return "EXISTS (SELECT FROM (VALUES %s) k WHERE %s)"
+                .formatted(
+                        Stream.concat(
+                                        Stream.of(key.stream()
+                                                .map(name ->
+                                                        "(NULL::" + table.sqlName() + ")." + Session.identifier(name))),
+                                        keys.stream()
+                                                .map(each ->
+                                                        each.texts().stream().map(Session::literal)))
+                                .map(values -> values.collect(Collectors.joining(", ", "(", ")")))
+                                .collect(Collectors.joining(", ")),
+                        IntStream.range(0, key.size())
+                                .mapToObj(i -> "t.%s %s k.column%d"
+                                        .formatted(
+                                                Session.identifier(key.get(i)),
+                                                Check.notNull(present.get(key.get(i)), "the column")
+                                                        .equality(),
+                                                i + 1))
+                                .collect(Collectors.joining(" AND ")));
     }
 }

@@ -1,252 +1,304 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.Check;
-import io.freshet.core.SqlState;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Slice;
-import io.freshet.postgres.log.Edits;
-import io.freshet.postgres.log.Mark;
-import io.freshet.source.log.Changes;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that an update brings into a publication's row filter. Each comes as an insert, but without the values that are
- * kept out of line and were left alone. Its commit waits in the outbox until the stream has shown what became of each such
- * value. One that lasts until the version of the row that its table has now is taken from there. One that is overwritten
- * or leaves the filter first is lost, and no frontier falls where the row has it.
+ * kept out of line and were left alone. Those are read from the table as it is now, and are right if the stream comes to that
+ * version of the row with no change to them. One that is overwritten or leaves the filter first is lost, and no frontier
+ * falls where the row has it. If a row is given up, its table is copied.
  */
 final class Entrants {
-    private static final String REMEDY = "which REPLICA IDENTITY FULL would send";
-    private static final String REASON = "a row entered its filter without its long values, " + REMEDY;
-    private static final String LOST = "was not sent when its row entered the publication's filter, and " + REMEDY;
-    private static final int MOST_FOUND_BYTES = 4 << 20;
+    private static final int MOST_KEYS_AT_ONCE = 4096;
+    private static final Duration LEAST_GATHERING = Duration.ofMillis(5);
+    private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     /** Gaps that keep overlapping would stall the views of every table. */
     private static final Duration LONGEST_GAPS = Duration.ofSeconds(1);
 
-    private static final class Entrant {
-        final Followed table;
-        final long relation;
-        final Slice sent;
-        final Outbox.Pending pending;
-
-        /** The places of the values that were not sent, and that the row still has. */
-        final BitSet kept;
-
-        final BitSet lost = new BitSet();
-        Map<String, String> key;
-        EnteringRows.Found found;
-        long enteredMicros;
-
-        /** Where the commit starts that lost the last of its values. */
-        long lostAt;
-
-        /** Whether the transaction that is being decoded has written it. */
-        boolean written = true;
-
-        Entrant(
-                Followed table,
-                long relation,
-                Slice sent,
-                Map<String, String> key,
-                EnteringRows.Found found,
-                Outbox.Pending pending) {
-            this.table = table;
-            this.relation = relation;
-            this.sent = sent;
-            this.kept = Edits.unchangedPlaces(sent);
-            this.key = key;
-            this.found = found;
-            this.pending = pending;
-        }
-
-        long enteredAt() {
-            return pending.doubt().committed();
-        }
-
-        void lose(BitSet places, long commitStart) {
-            lostAt = places.isEmpty() ? lostAt : commitStart;
-            lost.or(places);
-            kept.andNot(places);
-        }
-
-        /** As it entered. */
-        Slice row() {
-            RowReader values = new RowReader().wrap(sent.data(), sent.offset(), sent.length());
-            RowBuilder row = new RowBuilder();
-            for (int place = 0; place < values.columns(); place++) {
-                if (lost.get(place)) {
-                    row.addError(Edits.absence(table.table(), place, SqlState.SNAPSHOT_TOO_OLD, LOST));
-                } else {
-                    row.addEncoded(values.data(), values.start(place), values.end(place) - values.start(place));
-                }
-            }
-            return kept.isEmpty()
-                    ? Slice.of(row)
-                    : Edits.complete(Slice.of(row), Check.notNull(found.row(), "the row"), new RowBuilder());
-        }
-    }
+    /**
+     * Rows that were looked up together.
+     *
+     * @param position the stream must have come to their versions by here
+     * @param lastFrame none of them has a later insert
+     */
+    private record Lookup(List<Entrant> rows, long position, long lastFrame) {}
 
     private final EnteringRows server;
-    private final Outbox outbox;
-    private final List<Entrant> open = new ArrayList<>();
+    private final Spill spill;
+
+    /** All whose inserts are held back, in their order. */
+    private final Queue<Entrant> held = new ArrayDeque<>();
+
+    /** The open ones that still have a value to lose. */
+    private final Map<RowKey, Entrant> byKey = new HashMap<>();
+
+    private final Set<Entrant> gathered = new LinkedHashSet<>();
+    private final Queue<Lookup> lookups = new ArrayDeque<>();
+
+    // Of the transaction that is being read: the rows that it has written, and the tables that are to be copied anyway.
+    private final List<Entrant> written = new ArrayList<>();
+    private final Set<Long> hopeless = new HashSet<>();
+
+    private long heapBytes;
+    private long reached;
+    private long lookupDueAtNanos;
+    private long lastLookupNanos;
 
     // The latest gaps that overlap.
     private long gapsSinceMicros;
     private long gapsUpTo;
 
-    Entrants(EnteringRows server, Outbox outbox) {
+    Entrants(EnteringRows server, Spill spill) {
         this.server = server;
-        this.outbox = outbox;
-    }
-
-    /** Adds a row's insert, for the outbox to complete, and gives the reason to copy its table if it can't. */
-    @Nullable
-    String insert(Followed table, EditEncoder encoder, Decoder.Change change, RowBuilder out)
-            throws InterruptedException {
-        Map<String, String> key = encoder.keyTexts(change.fields());
-        RowBuilder sent = new RowBuilder();
-        encoder.insert(change.fields(), sent);
-        Changes edit = Changes.of(sent.toBytes());
-        if (encoder.wasSurprised() || !edit.next()) {
-            return REASON;
-        }
-        Slice row = Check.notNull(edit.newRow(), "the row");
-        // What was not sent may be only columns that have been dropped since.
-        if (!Edits.unchangedPlaces(row).isEmpty()) {
-            EnteringRows.Found found = find(table, encoder, key, change.xid());
-            if (found == null) {
-                return REASON;
-            }
-            Outbox.Pending pending = outbox.hold(new Outbox.Doubt(table.id(), change.commitStart(), REASON));
-            open.add(new Entrant(table, change.relation(), row, key, found, pending));
-        }
-        Edits.insert(out, table.id(), edit.key(), row);
-        return null;
+        this.spill = spill;
     }
 
     boolean isEmpty() {
-        return open.isEmpty();
+        return held.isEmpty();
+    }
+
+    boolean isFull() {
+        return heapBytes > MOST_HEAP_BYTES;
+    }
+
+    boolean isGathering() {
+        return !gathered.isEmpty();
+    }
+
+    /** Rows gather for as long as the last lookup took, so that a far server's round trips take at most half of the time. */
+    boolean isLookupDue() {
+        return gathered.size() >= MOST_KEYS_AT_ONCE || (isGathering() && System.nanoTime() - lookupDueAtNanos >= 0);
+    }
+
+    void onInsert(Senders.Sender sender, Fields fields, Frame.Begun transaction, long frame) {
+        EditEncoder encoder = sender.encoder();
+        RowKey key = encoder == null ? null : encoder.rowKey(fields);
+        if (encoder == null || key == null || hopeless.contains(key.tableId())) {
+            return;
+        }
+        // What was not sent may be only columns that have been dropped since.
+        BitSet unsent = encoder.unchangedPlaces(fields);
+        if (!unsent.isEmpty()) {
+            Entrant entrant = new Entrant(frame, sender.table(), key, unsent, transaction);
+            held.add(entrant);
+            heapBytes += entrant.heapBytes;
+            noteWritten(entrant, transaction);
+            gather(entrant, key);
+        }
     }
 
     /** Takes any later update or delete. */
-    void onChange(EditEncoder encoder, Decoder.Change change, boolean deletes) throws InterruptedException {
-        Fields old = change.old();
-        Map<String, String> key = encoder.keyTexts(old == null ? change.fields() : old);
-        if (key.isEmpty()) {
-            giveUpIf(entrant -> entrant.relation == change.relation());
+    void onChange(Senders.Sender sender, Tuples tuples, boolean deletes, Frame.Begun transaction) {
+        EditEncoder encoder = sender.encoder();
+        RowKey key = encoder == null ? null : encoder.rowKey(tuples.before());
+        if (encoder == null || key == null) {
+            if (sender.filtered() && !sender.table().published().key().isEmpty()) {
+                openIn(sender.table()).forEach(this::giveUp);
+            }
             return;
         }
-        Entrant entrant = open.stream()
-                .filter(each -> each.relation == change.relation() && !each.kept.isEmpty() && key.equals(each.key))
-                .findFirst()
-                .orElse(null);
+        Entrant entrant = byKey.get(key);
         if (entrant == null) {
             return;
         }
-        entrant.written = true;
-        BitSet gone = (BitSet) entrant.kept.clone();
-        if (!deletes) {
-            gone.andNot(encoder.unchangedPlaces(change.fields()));
-        }
-        entrant.lose(gone, change.commitStart());
-        if (old != null && !entrant.kept.isEmpty()) {
-            entrant.key = encoder.keyTexts(change.fields());
-            EnteringRows.Found found = find(entrant.table, encoder, entrant.key, change.xid());
-            if (found == null) {
-                giveUpIf(entrant::equals);
-            } else {
-                entrant.found = found;
+        change(entrant, deletes ? new BitSet() : encoder.unchangedPlaces(tuples.after()), transaction);
+        if (!entrant.kept.isEmpty() && tuples.old() != null) {
+            RowKey next = encoder.rowKey(tuples.after());
+            if (next == null) {
+                giveUp(entrant);
+            } else if (!next.equals(key)) {
+                forget(entrant);
+                gather(entrant, next);
             }
         }
     }
 
-    void onCommit(Mark commit) throws InterruptedException {
-        Predicate<Entrant> mayBeFound =
-                entrant -> entrant.written && !entrant.kept.isEmpty() && entrant.found.row() != null;
-        Set<Integer> savepoints = open.stream().anyMatch(mayBeFound.and(each -> each.found.writer() != commit.xid()))
-                ? server.savepointsAt(commit.start())
-                : Set.of();
-        for (Iterator<Entrant> all = open.iterator(); all.hasNext(); ) {
-            Entrant entrant = all.next();
-            entrant.enteredMicros = entrant.enteredAt() == commit.start() ? commit.micros() : entrant.enteredMicros;
-            int writer = entrant.found.writer();
-            if (entrant.kept.isEmpty()
-                    || (mayBeFound.test(entrant) && (writer == commit.xid() || savepoints.contains(writer)))) {
-                settle(entrant, commit);
-                all.remove();
-            }
-            entrant.written = false;
+    void onTruncate(Followed table, Frame.Begun transaction) {
+        openIn(table).forEach(entrant -> change(entrant, new BitSet(), transaction));
+    }
+
+    void onCommit(long end) {
+        reached = Math.max(reached, end);
+        for (Entrant entrant : written) {
+            entrant.awaitsCommit = false;
+            judge(entrant);
+        }
+        written.clear();
+        hopeless.clear();
+        reach(end);
+    }
+
+    /** Every commit that ends by this position has been read. */
+    void reach(long position) {
+        reached = Math.max(reached, position);
+        while (!lookups.isEmpty() && lookups.element().position() <= reached) {
+            lookups.remove().rows().forEach(this::judge);
         }
     }
 
-    /** Its columns may have other places from now on. */
-    void onDescribed(long relation) {
-        giveUpIf(entrant -> entrant.relation == relation);
+    void lookUp() throws InterruptedException {
+        long begun = System.nanoTime();
+        Map<Long, List<Entrant>> byTable = gathered.stream()
+                .collect(Collectors.groupingBy(each -> each.table.id(), LinkedHashMap::new, Collectors.toList()));
+        gathered.clear();
+        for (List<Entrant> rows : byTable.values()) {
+            lookUp(rows);
+        }
+        lastLookupNanos = System.nanoTime() - begun;
     }
 
-    /** Gives up the rows that were read before this position, whose versions the stream should have come to. */
-    void giveUpTo(long position) {
-        giveUpIf(entrant -> entrant.found.position() <= position);
+    /** Whether this frame is an insert that can't be completed yet. Those before it must have been taken. */
+    boolean holdsBack(long frame) {
+        Entrant first = held.peek();
+        return first != null && first.frame == frame && first.state == Entrant.State.OPEN;
+    }
+
+    /** What completes this frame, if it is the insert of one that has not been given up. */
+    @Nullable
+    Completion take(long frame) throws SQLException {
+        if (held.isEmpty() || held.element().frame != frame) {
+            return null;
+        }
+        Entrant entrant = held.remove();
+        heapBytes -= entrant.heapBytes;
+        while (!lookups.isEmpty() && lookups.element().lastFrame() <= frame) {
+            lookups.remove();
+        }
+        Entrant.Found found = entrant.found;
+        entrant.found = null;
+        Slice row = found == null ? null : Slice.of(spill.take(Check.notNull(found.row(), "the row")));
+        Outbox.Gap gap = entrant.lostBy.equals(entrant.entered)
+                ? null
+                : new Outbox.Gap(entrant.entered.commitStart(), entrant.lostBy.commitStart());
+        return entrant.state == Entrant.State.GIVEN_UP || (gap != null && !admitsGap(entrant))
+                ? null
+                : new Completion(entrant.table.id(), entrant.kept, entrant.lost, row, gap);
     }
 
     void giveUp() {
-        giveUpIf(_ -> true);
+        held.stream().filter(each -> each.state == Entrant.State.OPEN).forEach(this::giveUp);
     }
 
-    private EnteringRows.@Nullable Found find(Followed table, EditEncoder encoder, Map<String, String> key, int xid)
-            throws InterruptedException {
-        if (key.isEmpty() || open.stream().mapToLong(each -> each.found.bytes()).sum() >= MOST_FOUND_BYTES) {
-            return null;
+    private void lookUp(List<Entrant> rows) throws InterruptedException {
+        Long position = server.find(
+                rows.getLast().table,
+                rows.stream().map(each -> each.key).toList(),
+                rows.stream().map(each -> each.writtenBy.xid()).collect(Collectors.toSet()),
+                (key, row, writer, at) -> {
+                    Entrant entrant = Check.notNull(byKey.get(key), "the entrant");
+                    if (entrant.found != null) {
+                        return false;
+                    }
+                    entrant.found = new Entrant.Found(spill.keep(row), writer, at);
+                    return !spill.isFull();
+                });
+        if (position == null) {
+            rows.forEach(this::giveUp);
+            return;
         }
-        EnteringRows.Found found = server.find(table, key, xid).orElse(null);
-        if (found != null) {
-            encoder.expectUnsent(found.bytes());
+        lookups.add(new Lookup(
+                rows,
+                position,
+                rows.stream().mapToLong(each -> each.frame).max().orElseThrow()));
+        for (Entrant entrant : rows) {
+            entrant.found = entrant.found == null ? new Entrant.Found(null, 0, position) : entrant.found;
+            judge(entrant);
         }
-        return found;
     }
 
-    private void settle(Entrant entrant, Mark commit) {
-        Slice row = entrant.row();
-        boolean leavesGap = entrant.lostAt > entrant.enteredAt();
-        if ((leavesGap && !admitsGap(entrant, commit)) || row.length() > Edits.MOST_ROW_BYTES) {
+    /** The stream does not name savepoints, so a version that one wrote is known only to have come by a position. */
+    private void judge(Entrant entrant) {
+        if (entrant.state != Entrant.State.OPEN || entrant.awaitsCommit) {
+            return;
+        }
+        Entrant.Found found = entrant.found;
+        boolean passed = found != null && found.position() <= reached;
+        if (entrant.kept.isEmpty()) {
+            entrant.state = Entrant.State.SETTLED;
+        } else if (found != null && found.row() != null && (passed || found.writer() == entrant.writtenBy.xid())) {
+            entrant.state = Entrant.State.SETTLED;
+            byKey.remove(entrant.key, entrant);
+        } else if (passed) {
             giveUp(entrant);
-        } else {
-            outbox.release(
-                    entrant.pending, row, leavesGap ? new Outbox.Gap(entrant.enteredAt(), entrant.lostAt) : null);
         }
     }
 
-    private boolean admitsGap(Entrant entrant, Mark commit) {
-        boolean overlaps = entrant.enteredAt() <= gapsUpTo;
-        gapsSinceMicros = overlaps ? Math.min(gapsSinceMicros, entrant.enteredMicros) : entrant.enteredMicros;
-        gapsUpTo = Math.max(gapsUpTo, entrant.lostAt);
-        return !overlaps || commit.micros() - gapsSinceMicros <= TimeUnit.MICROSECONDS.convert(LONGEST_GAPS);
+    private boolean admitsGap(Entrant entrant) {
+        boolean overlaps = entrant.entered.commitStart() <= gapsUpTo;
+        gapsSinceMicros = overlaps ? gapsSinceMicros : entrant.entered.micros();
+        gapsUpTo = Math.max(gapsUpTo, entrant.lostBy.commitStart());
+        return !overlaps || entrant.lostBy.micros() - gapsSinceMicros <= TimeUnit.MICROSECONDS.convert(LONGEST_GAPS);
     }
 
-    private void giveUpIf(Predicate<Entrant> hopeless) {
-        for (Iterator<Entrant> all = open.iterator(); all.hasNext(); ) {
-            Entrant entrant = all.next();
-            if (hopeless.test(entrant)) {
-                giveUp(entrant);
-                all.remove();
-            }
+    private void change(Entrant entrant, BitSet unchanged, Frame.Begun transaction) {
+        noteWritten(entrant, transaction);
+        entrant.keepOnly(unchanged, transaction);
+        if (entrant.kept.isEmpty()) {
+            forget(entrant);
         }
     }
 
-    /** Its table is then copied. */
+    private void noteWritten(Entrant entrant, Frame.Begun transaction) {
+        entrant.writtenBy = transaction;
+        if (!entrant.awaitsCommit) {
+            entrant.awaitsCommit = true;
+            written.add(entrant);
+        }
+    }
+
+    private void gather(Entrant entrant, RowKey key) {
+        // The stream has then missed what took the key from that one.
+        Entrant namesake = byKey.get(key);
+        if (namesake != null) {
+            giveUp(namesake);
+        }
+        if (gathered.isEmpty()) {
+            lookupDueAtNanos = System.nanoTime() + Math.max(lastLookupNanos, LEAST_GATHERING.toNanos());
+        }
+        entrant.key = key;
+        byKey.put(key, entrant);
+        gathered.add(entrant);
+    }
+
+    private List<Entrant> openIn(Followed table) {
+        return byKey.values().stream()
+                .filter(each -> each.table.id() == table.id())
+                .toList();
+    }
+
     private void giveUp(Entrant entrant) {
-        entrant.lose((BitSet) entrant.kept.clone(), entrant.enteredAt());
-        outbox.release(entrant.pending, entrant.row(), entrant.pending.doubt());
+        forget(entrant);
+        entrant.state = Entrant.State.GIVEN_UP;
+        if (entrant.awaitsCommit) {
+            hopeless.add(entrant.table.id());
+        }
+    }
+
+    /** Nothing more is wanted under its present key. */
+    private void forget(Entrant entrant) {
+        byKey.remove(entrant.key, entrant);
+        gathered.remove(entrant);
+        if (entrant.found != null && entrant.found.row() != null) {
+            spill.drop(entrant.found.row());
+        }
+        entrant.found = null;
     }
 }

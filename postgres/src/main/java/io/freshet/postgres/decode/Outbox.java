@@ -1,24 +1,16 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.row.RowBuilder;
-import io.freshet.core.storage.Slice;
 import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Edits;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
-import io.freshet.source.log.Changes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.SequencedMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +47,6 @@ public final class Outbox {
     public record Description(int xid) implements Item {}
 
     /**
-     * Holds back the transaction that is being decoded, and all after it, until one of its inserts can be completed.
-     *
-     * @param after the items before it come this far
-     */
-    record Pending(long number, long after, Doubt doubt) {}
-
-    /**
      * What is to be appended next.
      *
      * @param upto with these items the log is complete up to here
@@ -86,17 +71,7 @@ public final class Outbox {
     private final IntArrayList ends = new IntArrayList();
     private final RowBuilder edits = new RowBuilder();
     private final PriorityQueue<Long> wanted = new PriorityQueue<>();
-    /** Oldest first, each with the number of items that had ever been added before it. */
-    private final SequencedMap<Pending, Long> held = new LinkedHashMap<>();
 
-    /** What those have turned out to need. It goes with the next batch, which is no later than that of their transactions. */
-    private final List<Item> warnings = new ArrayList<>();
-
-    /** The whole rows of those that have been released, by their numbers, which is the order of their inserts. */
-    private final SortedMap<Long, Slice> completions = new TreeMap<>();
-
-    private long itemsTaken;
-    private long holds;
     private long ticket;
     private long decoded;
     /** How far {@link #items} and the batches before them go. */
@@ -113,9 +88,6 @@ public final class Outbox {
     public synchronized void restart(long head) {
         closeCommits();
         items.clear();
-        held.clear();
-        warnings.clear();
-        completions.clear();
         bytes = 0;
         decoded = head;
         itemised = head;
@@ -151,49 +123,17 @@ public final class Outbox {
             TimeUnit.NANOSECONDS.timedWait(this, left);
         }
         closeCommits();
-        long upto = released();
-        wanted.removeIf(position -> position <= upto);
+        wanted.removeIf(position -> position <= decoded);
         woken = false;
-        List<Item> taken = items.subList(
-                0, held.isEmpty() ? items.size() : (int) (held.firstEntry().getValue() - itemsTaken));
-        Batch batch = new Batch(
-                Stream.concat(warnings.stream(), taken.stream().map(this::completed))
-                        .toList(),
-                upto,
-                ticket,
-                awaitsLook);
-        itemsTaken += taken.size();
-        taken.clear();
-        warnings.clear();
-        bytes = items.stream().mapToLong(Outbox::bytesOf).sum()
-                + completions.values().stream().mapToLong(Slice::length).sum();
+        Batch batch = new Batch(List.copyOf(items), decoded, ticket, awaitsLook);
+        items.clear();
+        bytes = 0;
         notifyAll();
         return batch;
     }
 
     Tables tables() {
         return tables;
-    }
-
-    synchronized Pending hold(Doubt doubt) {
-        closeCommits();
-        Pending pending = new Pending(holds++, decoded, doubt);
-        held.put(pending, itemsTaken + items.size());
-        return pending;
-    }
-
-    synchronized void release(Pending pending, Slice row, @Nullable Item warning) {
-        held.remove(pending);
-        completions.put(pending.number(), row);
-        bytes += row.length();
-        if (warning != null) {
-            warnings.add(warning);
-        }
-        wakeIfDue();
-    }
-
-    synchronized boolean isFull() {
-        return bytes >= MOST_BYTES;
     }
 
     synchronized void askForLook() {
@@ -270,49 +210,8 @@ public final class Outbox {
         }
     }
 
-    private Item completed(Item item) {
-        if (completions.isEmpty()) {
-            return item;
-        }
-        return switch (item) {
-            case Whole(Command.Commits commits) -> new Whole(commits.rewritten((from, _, out) -> complete(from, out)));
-            case Piece(byte[] from, long committed) -> {
-                RowBuilder out = new RowBuilder();
-                complete(Changes.of(from), out);
-                yield new Piece(out.toBytes(), committed);
-            }
-            default -> item;
-        };
-    }
-
-    private void complete(Changes from, RowBuilder out) {
-        while (from.next()) {
-            Slice row = from.newRow();
-            if (row != null
-                    && from.oldRow() == null
-                    && !Edits.unchangedPlaces(row).isEmpty()) {
-                row = completions.remove(completions.firstKey());
-            }
-            Changes.append(out, from.tableId(), from.key(), from.oldRow(), row);
-        }
-    }
-
-    private long released() {
-        return held.isEmpty() ? decoded : held.firstEntry().getKey().after();
-    }
-
-    private static long bytesOf(Item item) {
-        return switch (item) {
-            case Whole whole -> whole.commits().edits().length;
-            case Piece piece -> piece.edits().length;
-            default -> 0;
-        };
-    }
-
     private boolean isDue() {
-        return woken
-                || (bytes >= BATCH_BYTES && (held.isEmpty() || held.firstEntry().getValue() > itemsTaken))
-                || (!wanted.isEmpty() && wanted.element() <= released());
+        return woken || bytes >= BATCH_BYTES || (!wanted.isEmpty() && wanted.element() <= decoded);
     }
 
     private void wakeIfDue() {

@@ -1,6 +1,7 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.Check;
+import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Layout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +26,9 @@ final class Senders {
      * How to read a relation's changes.
      *
      * @param encoder null if they can't be trusted to be the table's as it is described
+     * @param filtered whether the publication has a row filter on some of the table
      */
-    record Sender(Followed table, @Nullable EditEncoder encoder) {}
+    record Sender(Followed table, @Nullable EditEncoder encoder, boolean filtered) {}
 
     /** What a message shows besides how to read its relation. */
     interface Findings {
@@ -52,8 +55,8 @@ final class Senders {
     /** The partitioned table whose partition the next message must describe, or 0. */
     private long awaitingPartition;
 
-    Senders(Outbox outbox, Findings findings, Charset charset) {
-        this.charset = charset;
+    Senders(Outbox outbox, Findings findings, @Nullable CodePage codePage) {
+        this.charset = codePage == null ? StandardCharsets.UTF_8 : codePage.charset();
         this.outbox = outbox;
         this.findings = findings;
     }
@@ -136,7 +139,10 @@ final class Senders {
         boolean fits = names != null
                 && hasTypes(table.published(), names, relation.types())
                 && (table.published().leaf(oid).isEmpty() || logsKey(table, names, relation));
-        return new Sender(table, fits && names != null ? new EditEncoder(table.table(), names) : null);
+        return new Sender(
+                table,
+                fits && names != null ? new EditEncoder(table.table(), names) : null,
+                table.published().leaves().stream().anyMatch(leaf -> leaf.filter() != 0));
     }
 
     /**

@@ -144,11 +144,14 @@ public final class TableCopier {
                                         + row.getString(2) + ")"));
     }
 
-    /** Starts to read the followed columns of the rows that meet a condition. */
-    static CopyFrames select(Session session, Followed table, String condition) throws SQLException {
+    /** Starts to read these columns of the rows that meet a condition, in which the table is called {@code t}. */
+    static CopyFrames select(Session session, Followed table, List<String> columns, String condition)
+            throws SQLException {
         CopyOut lines = session.copies()
                 .copyOut(COPY.formatted(
-                        table.columnNames().stream().map(Session::identifier).collect(Collectors.joining(", ")),
+                        columns.stream()
+                                .map(name -> "t." + Session.identifier(name))
+                                .collect(Collectors.joining(", ")),
                         table.published().from(),
                         condition,
                         table.published().oid(),
@@ -161,7 +164,7 @@ public final class TableCopier {
                 new EditEncoder(range.table().table(), range.table().columnNames());
         RowBuilder edits = new RowBuilder();
         long gathered = 0;
-        CopyFrames frames = select(session, range.table(), range.condition());
+        CopyFrames frames = select(session, range.table(), range.table().columnNames(), range.condition());
         for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
             encoder.insertLine(line, edits);
             gathered++;

@@ -1,15 +1,11 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.log.Standing;
-import io.freshet.runtime.disk.Disk;
-import io.freshet.runtime.disk.DiskFile;
 import io.freshet.source.log.Changes;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,44 +15,36 @@ import org.slf4j.LoggerFactory;
  * did not see are then made to the copy. One thread adds and another may drain.
  */
 final class Backlog implements AutoCloseable {
-    static final String FOLDER = "backlog";
-
     private static final Logger LOG = LoggerFactory.getLogger(Backlog.class);
     private static final int BLOCK_BYTES = 128 << 10;
 
-    private record Block(long position, int length, long checksum) {}
-
-    private final Disk disk;
-    private final long leastFreeBytes;
-    private final String path = FOLDER + "/" + UUID.randomUUID();
-    private final Queue<Block> blocks = new ArrayDeque<>();
+    private final BlockFile file;
+    private final Queue<BlockFile.Block> blocks = new ArrayDeque<>();
     private final RowBuilder block = new RowBuilder();
-    private @Nullable DiskFile file;
-    private long written;
     private long lastAdded = -1;
     private long lastDoubt = -1;
 
-    /** @param leastFreeBytes with less free disk it gives its edits up. Only the leader has them, so no majority's disks fill. */
-    Backlog(Disk disk, long leastFreeBytes) {
-        this.disk = disk;
-        this.leastFreeBytes = leastFreeBytes;
+    /** If the file has no room for its edits, it gives them up. */
+    Backlog(BlockFile file) {
+        this.file = file;
     }
 
     /** @param committed any position within the commit's record, from its first byte to its last */
     synchronized void add(long committed, Changes edit) {
         lastAdded = committed;
         Changes.append(block, committed, edit.key(), edit.oldRow(), edit.newRow());
-        if (block.length() >= BLOCK_BYTES && disk.freeBytes() - block.length() < leastFreeBytes) {
-            if (file != null) {
-                LOG.warn("The disk has no room for {}, so its table will be copied again", path);
+        if (block.length() < BLOCK_BYTES) {
+            return;
+        }
+        BlockFile.Block written = file.append(block.data(), block.length());
+        if (written != null) {
+            blocks.add(written);
+            block.clear();
+        } else {
+            if (file.size() > 0) {
+                LOG.warn("The disk has no room for {}, so its table will be copied again", file);
             }
             giveUp();
-        } else if (block.length() >= BLOCK_BYTES) {
-            file = file == null ? disk.open(path) : file;
-            file.write(written, ByteBuffer.wrap(block.data(), 0, block.length()));
-            blocks.add(new Block(written, block.length(), checksum(block.data(), block.length())));
-            written += block.length();
-            block.clear();
         }
     }
 
@@ -103,22 +91,18 @@ final class Backlog implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (file != null) {
-            file.close();
-            disk.delete(path);
-            file = null;
-        }
+        blocks.clear();
+        file.close();
     }
 
     /** The next edits. If the disk has spoiled them, all are given up, and only a later snapshot will do. */
     synchronized byte @Nullable [] next(boolean wholly) {
-        if (file != null && !blocks.isEmpty()) {
-            Block next = blocks.remove();
-            byte[] edits = file.read(next.position(), next.length());
-            if (edits.length == next.length() && checksum(edits, edits.length) == next.checksum()) {
+        if (!blocks.isEmpty()) {
+            byte[] edits = file.read(blocks.remove());
+            if (edits != null) {
                 return edits;
             }
-            LOG.warn("The disk has damaged {}, so its table will be copied again", path);
+            LOG.warn("The disk has damaged {}, so its table will be copied again", file);
             giveUp();
         }
         byte[] rest = wholly && block.length() > 0 ? block.toBytes() : null;
@@ -130,15 +114,7 @@ final class Backlog implements AutoCloseable {
 
     private void giveUp() {
         doubt(lastAdded);
-        blocks.clear();
         block.clear();
-        written = 0;
         close();
-    }
-
-    private static long checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return crc.getValue();
     }
 }

@@ -2,12 +2,12 @@ package io.freshet.postgres.feed;
 
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.source.log.Changes;
 import java.sql.SQLException;
@@ -68,7 +68,7 @@ final class Copies implements AutoCloseable {
         this.bench = bench;
         this.server = server;
         Disk disk = bench.env().disk();
-        for (String folder : List.of(Backlog.FOLDER, EARLIER_SPOOLS)) {
+        for (String folder : List.of(BlockFile.FOLDER, EARLIER_SPOOLS)) {
             disk.list(folder).forEach(left -> disk.delete(folder + "/" + left));
         }
     }
@@ -92,11 +92,7 @@ final class Copies implements AutoCloseable {
         for (Followed table : tables.values()) {
             if (!backlogs.containsKey(table.id())) {
                 empty(table);
-                backlogs.put(
-                        table.id(),
-                        new Backlog(
-                                bench.env().disk(),
-                                bench.env().config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2));
+                backlogs.put(table.id(), new Backlog(bench.newFile()));
             }
         }
     }

@@ -2,7 +2,6 @@ package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
-import io.freshet.postgres.decode.EnteringRows;
 import io.freshet.postgres.decode.Overlap;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.log.Standing;
@@ -57,7 +56,8 @@ final class Follower {
             new Snapshot(bench, sessions, server).take(control, watch, kin);
         }
         try (Copies copies = new Copies(bench, server)) {
-            TableKeeper keeper = new TableKeeper(bench, control, copies, continuity, new Truncations(sessions, server, control));
+            TableKeeper keeper =
+                    new TableKeeper(bench, control, copies, continuity, new Truncations(sessions, server, control));
             Standing log = bench.log().standing();
             if (log.misfitTable() != null
                     && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {
@@ -78,8 +78,8 @@ final class Follower {
         bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
-        ChangeStream.Job job = new ChangeStream.Job(
-                overlap, bench.outbox(), bench.log()::standing, new EnteringRows(sessions, server));
+        ChangeStream.Job job =
+                new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing, sessions, server, bench::newFile);
         try (ChangeStream stream = new ChangeStream(reading, bench.slot(), source.publication(), job)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             Slot.State slot = bench.slot()

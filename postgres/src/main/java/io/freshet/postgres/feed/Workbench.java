@@ -1,9 +1,11 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,6 +28,11 @@ record Workbench(
         Supplier<@Nullable String> shortage,
         Consumer<Progress> progress,
         Consumer<List<String>> leftOut) {
+
+    /** Only the leader has such files, so no majority's disks fill, and they may take half of its reserve. */
+    BlockFile newFile() {
+        return new BlockFile(env.disk(), env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2);
+    }
 
     void checkRoom() throws Stall {
         String reason = shortage.get();

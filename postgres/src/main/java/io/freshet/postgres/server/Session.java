@@ -157,7 +157,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Asks the server to end the statement that is running. One that waits for a lock would not notice a broken connection. */
-    void cancel() {
+    public void cancel() {
         try {
             QueryExecutor executor = connection.unwrap(BaseConnection.class).getQueryExecutor();
             Thread.startVirtualThread(() -> {

@@ -31,14 +31,7 @@ public record WalFiles(Session session, int timeline) {
     // The kind of a record is in the third word of its header: its operation, and then whose it is.
     private static final long KIND_BITS = 0xffff_ff70L;
     private static final long COMMIT = 0x100;
-    private static final long COMMIT_PREPARED = 0x130;
-    private static final long HAS_FLAGS = 0x80;
     private static final int LONGEST_RECORD = 1 << 24;
-    // What may come between a commit's header and its body, and the flags of what that holds.
-    private static final byte ORIGIN_PART = (byte) 253;
-    private static final byte SHORT_BODY_PART = (byte) 255;
-    private static final int HAS_DATABASE = 1;
-    private static final int HAS_SUBTRANSACTIONS = 2;
 
     /** More than a transaction's id, the longest name of a prepared one, and its end. */
     private static final int RECENT_BYTES = 256;
@@ -119,31 +112,6 @@ public record WalFiles(Session session, int timeline) {
                 position -> position < end,
                 (_, next) -> digest.update(next));
         return digest.getValue();
-    }
-
-    /** The ids that the savepoints of a transaction had, from its commit record, which starts here. */
-    public Set<Integer> subtransactionsAt(long start) throws SQLException {
-        ByteBuffer record = recordAt(start);
-        long kind = record.getInt(2 * Long.BYTES);
-        if ((kind & HAS_FLAGS) == 0 || ((kind & KIND_BITS) != COMMIT && (kind & KIND_BITS) != COMMIT_PREPARED)) {
-            return Set.of();
-        }
-        record.position(RECORD_HEADER_BYTES);
-        if (record.get(record.position()) == ORIGIN_PART) {
-            record.position(record.position() + 1 + Short.BYTES);
-        }
-        int lengthBytes = record.get() == SHORT_BODY_PART ? 1 : Integer.BYTES;
-        // The body starts with the commit's time.
-        int flags =
-                record.position(record.position() + lengthBytes + Long.BYTES).getInt();
-        if ((flags & HAS_DATABASE) != 0) {
-            record.getLong();
-        }
-        Set<Integer> ids = new HashSet<>();
-        for (int count = (flags & HAS_SUBTRANSACTIONS) == 0 ? 0 : record.getInt(); count > 0; count--) {
-            ids.add(record.getInt());
-        }
-        return ids;
     }
 
     /** Those of these files of one database that the log names between two positions. */

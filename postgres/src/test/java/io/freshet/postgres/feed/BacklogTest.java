@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.log.Edits;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimClusters;
@@ -19,7 +20,7 @@ class BacklogTest {
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 1, 1));
     private final SimDisk disk =
             sim.node(sim.config().names(Role.WORKER).getFirst()).disk();
-    private final Backlog backlog = new Backlog(disk, 1000);
+    private final Backlog backlog = new Backlog(new BlockFile(disk, 1000));
 
     @Test
     void editsThatTheDiskHasDamagedAreNeverGivenAndOnlyALaterSnapshotWillDo() {
@@ -29,9 +30,9 @@ class BacklogTest {
         assertThat(backlog.isCompleteSince(5)).isTrue();
         backlog.close();
 
-        Backlog damaged = new Backlog(disk, 1000);
+        Backlog damaged = new Backlog(new BlockFile(disk, 1000));
         damaged.add(20, added);
-        disk.flipBit(Backlog.FOLDER);
+        disk.flipBit(BlockFile.FOLDER);
         assertThat(damaged.next(true)).isNull();
         assertThat(damaged.isCompleteSince(20)).isFalse();
         assertThat(damaged.isCompleteSince(21)).isTrue();

@@ -1,0 +1,66 @@
+package io.freshet.postgres.decode;
+
+import java.nio.ByteBuffer;
+
+/** What a replication stream sends: a message of {@code pgoutput}'s, or a keepalive. */
+@SuppressWarnings("ArrayRecordComponent") // None is compared.
+record Frame(byte[] bytes) {
+    static final int HEADER_BYTES = 25;
+
+    private static final int REPLY_WANTED_AT = 17;
+
+    boolean isKeepalive() {
+        return bytes[0] != 'w';
+    }
+
+    boolean wantsReply() {
+        return isKeepalive() && bytes[REPLY_WANTED_AT] != 0;
+    }
+
+    /** Where a change's record starts, or how far a keepalive's server has sent every transaction that committed. */
+    long position() {
+        return ByteBuffer.wrap(bytes).getLong(1);
+    }
+
+    /** The letter that names the message's kind. */
+    byte type() {
+        return bytes[HEADER_BYTES];
+    }
+
+    /** What follows that. */
+    ByteBuffer body() {
+        return ByteBuffer.wrap(bytes).position(HEADER_BYTES + 1);
+    }
+
+    /** The relation that a change is to. */
+    long relation() {
+        return Integer.toUnsignedLong(body().getInt());
+    }
+
+    /** The relations that a {@code TRUNCATE} empties. */
+    long[] truncated() {
+        ByteBuffer body = body();
+        long[] relations = new long[body.getInt()];
+        body.get();
+        for (int i = 0; i < relations.length; i++) {
+            relations[i] = Integer.toUnsignedLong(body.getInt());
+        }
+        return relations;
+    }
+
+    /** Of the transaction that this begins. */
+    Begun begun() {
+        ByteBuffer body = body();
+        return new Begun(body.getLong(), body.getLong(), body.getInt());
+    }
+
+    /** Where the record ends, if this is a commit. */
+    long commitEnd() {
+        return ByteBuffer.wrap(bytes).getLong(HEADER_BYTES + 2 + Long.BYTES);
+    }
+
+    /** A transaction is sent only once it has committed, so its start says where and when it did. */
+    record Begun(long commitStart, long micros, int xid) {
+        static final Begun NONE = new Begun(0, 0, 0);
+    }
+}

@@ -1,0 +1,48 @@
+package io.freshet.postgres.decode;
+
+import io.freshet.postgres.server.CodePage;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one insert, update or delete. It is reused. */
+final class Tuples {
+    /** What comes before them in a message: its type and its relation. */
+    static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+    private final @Nullable CodePage codePage;
+    private final Fields oldFields = new Fields();
+    private final Fields newFields = new Fields();
+    private boolean hasOld;
+
+    Tuples(@Nullable CodePage codePage) {
+        this.codePage = codePage;
+    }
+
+    Tuples read(Frame change) {
+        ByteBuffer message = change.body().position(Frame.HEADER_BYTES + HEADER_BYTES);
+        hasOld = message.get() != 'N';
+        if (hasOld) {
+            oldFields.readTuple(message, codePage);
+        }
+        if (change.type() != 'D') {
+            newFields.readTuple(message.position(message.position() + (hasOld ? 1 : 0)), codePage);
+        }
+        return this;
+    }
+
+    /** What was sent of the old row, if anything. */
+    @Nullable
+    Fields old() {
+        return hasOld ? oldFields : null;
+    }
+
+    /** The row that has the key which an update or delete found. */
+    Fields before() {
+        return hasOld ? oldFields : newFields;
+    }
+
+    /** The row that an insert or update leaves. */
+    Fields after() {
+        return newFields;
+    }
+}
