@@ -64,4 +64,6 @@ for folder in folders:
     subprocess.run(["mount", "-o", "remount,size=4g", folder], check=True)
 right = up.execute("SELECT count(*), sum(n) FROM big").fetchall()
 went_on = until(lambda: ask("SELECT * FROM v") == right, 120)
-verdict(went_on and "nearly full" in said, f"no node ended, and with room the view has {ask('SELECT * FROM v')} of {right}")
+verdict(
+    went_on and "nearly full" in said, f"no node ended, and with room the view has {ask('SELECT * FROM v')} of {right}"
+)

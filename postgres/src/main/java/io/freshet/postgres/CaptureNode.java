@@ -56,7 +56,9 @@ public final class CaptureNode implements Node {
         this.env = env;
         this.hasRealServers = chosen == null;
         this.room = new OpeningRoom(
-                env.disk(), env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES), env.disk().clearedBytes());
+                env.disk(),
+                env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES),
+                env.disk().clearedBytes());
         this.controller = new ControllerClient(env, this::onCatalog);
         this.feeders = chosen != null
                 ? chosen

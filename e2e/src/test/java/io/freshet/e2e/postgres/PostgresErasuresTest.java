@@ -157,7 +157,10 @@ class PostgresErasuresTest {
             late.set("primary_conninfo", link.replace("'", "''"));
             primary.execute("postgres", "SELECT pg_drop_replication_slot('" + PostgresCluster.STANDBY + "')");
             loseSlotsAndLog(source, late);
-            keepOnly(source, late);
+            servers.heal();
+            // The silent standby might have a slot, and would be waited for.
+            run("ALTER SOURCE outrun SET (primary '%s', standby '%s')"
+                    .formatted(servers.url(primary, source.name), servers.url(late, source.name)));
             TestCluster.await(
                     "the source stops, or takes a snapshot",
                     () -> source.status("state").equals("stopped") || source.snapshots() > 1);
@@ -197,16 +200,6 @@ class PostgresErasuresTest {
                         "EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL)"));
         showACommit(source);
         return late;
-    }
-
-    private static void keepOnly(Following source, PostgresServer standby) {
-        PostgresCluster servers = source.servers;
-        run("ALTER SOURCE %s SET (primary '%s', standby '%s')"
-                .formatted(
-                        source.name,
-                        servers.directUrl(source.primary, source.name),
-                        servers.directUrl(standby, source.name)));
-        servers.heal();
     }
 
     /** The standby and its primary recycle all that they have logged so far. */

@@ -116,7 +116,8 @@ final class RandomSteps {
                                 rename(name, other, column.name())),
                         true,
                         List.of());
-            case 8, 9 -> step("retype", subject.write(table), retype(name, column, RandomValues.widened(column.type())));
+            case 8, 9 ->
+                step("retype", subject.write(table), retype(name, column, RandomValues.widened(column.type())));
             case 10 ->
                 step(
                         "retype and back",

@@ -20,7 +20,7 @@ public final class BlockFile implements AutoCloseable {
     private @Nullable DiskFile file;
     private long written;
 
-    /** @param leastFreeBytes it leaves this much of the disk */
+    /** One that leaves this much of the disk free. */
     public BlockFile(Disk disk, long leastFreeBytes) {
         this.disk = disk;
         this.leastFreeBytes = leastFreeBytes;

@@ -53,9 +53,10 @@ final class EnteringRows {
                    CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0',
                    (SELECT pg_last_wal_receive_lsn() - '0/0' FROM pg_stat_wal_receiver)""";
 
-    /** Takes a row, encoded for its table. */
     interface Sink {
         /**
+         * Takes a row, encoded for its table.
+         *
          * @param writer the transaction or savepoint that wrote it last
          * @param position as {@link #find} will give it
          * @return false if it has no room for more, or has had a row with that key

@@ -20,7 +20,13 @@ class OriginTest {
 
     /** As folders of format 3 have it. */
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
-    record Earlier(Timeline timeline, long resyncs, byte[] layout, long describedAt, byte @Nullable [] ledger, @Nullable List<Long> runs) {}
+    record Earlier(
+            Timeline timeline,
+            long resyncs,
+            byte[] layout,
+            long describedAt,
+            byte @Nullable [] ledger,
+            @Nullable List<Long> runs) {}
 
     @Test
     void aStandbyVouchesOnlyAsFarAsItWasReadOrCompared() {
