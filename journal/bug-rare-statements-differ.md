@@ -1,14 +1,16 @@
-# Four rare statements differ from PostgreSQL's (open)
+# Four rare statements differed from PostgreSQL's
 
-**How it shows.** The developer found the first by written queries, and a tester who had not written the code found the next two. Another found the last.
+**How it showed.** The developer found the first by written queries, and a tester who had not written the code found the next two. Another found the last.
 
-| Statement | Freshet | Cause |
-| --- | --- | --- |
-| `INSERT ... SELECT ... ON CONFLICT DO UPDATE` that moves a row to a key which a later row has | Updates it again, where PostgreSQL gives `21000` | The source sees each row as a statement of its own, and the query only numbers the keys that it gives |
-| A date column past the year 294276, compared with a timestamp | `22008` | The date is cast. Only literals are spared that. |
-| `GROUP BY` the primary key of a followed table whose replica identity is another index | `42803` | The catalog has only the identity |
-| `coalesce(2, a) + 1`, or a `HAVING`, under `ROLLUP (coalesce(2, a))` | Takes the key for NULL in the subtotal, where PostgreSQL takes it for 2 | PostgreSQL folds the key to a constant, and Freshet doesn't |
+| Statement | Freshet gave | Cause | Fix |
+| --- | --- | --- | --- |
+| `INSERT ... SELECT ... ON CONFLICT DO UPDATE` that moves a row to a key which a later row has | A second update, where PostgreSQL gives `21000` | The source saw each row as a statement of its own, and the query only numbered the keys that it gave | The source keeps the statement's stored keys in a map that spills. The numbering is gone. |
+| A date column past the year 294276, compared with a timestamp | `22008` | The date was cast. Only literals were spared that. | Comparisons convert by functions that put such a value between the timestamps and infinity. So do `ANY`, `ALL`, and a timestamp that a zone takes out of range. |
+| `GROUP BY` the primary key of a followed table whose replica identity is another index | `42803` | The catalog had only the identity | It has the primary key too. When that is dropped, the table's views are planned again. |
+| `coalesce(2, a) + 1`, or a `HAVING`, under `ROLLUP (coalesce(2, a))` | NULL in the subtotal, where PostgreSQL has 3 | PostgreSQL simplifies the key first | A key that simplifies to a constant is that constant, except as the first result that is written so. Of keys that simplify alike, the first stands for the others within expressions. |
 
-**Tried.** Nothing was built. The first needs the source to remember a statement's keys across calls, and the third needs the primary key in the catalog. The fourth was found last, and not tried.
+**Failed attempt.** The first version of the last fix differed on 24 of 2,500 random queries. All but one had no rows, where PostgreSQL has NULL for the constant too, since it takes it from a row of the group.
 
-**Test.** `bugs/sql/rare-statements-differ.sql` and `bugs/wrong/grouping-by-a-primary-key-that-is-not-the-identity.py`, expected to fail.
+**Test.** Lines of `writes.sql`, `answers.sql` and `sessions.sql`, and `PostgresEvidenceTest.aPrimaryKeyThatIsNotTheIdentityDeterminesTheOtherColumnsWhileItLasts`. Each file, and that test, failed before. Both scripts pass.
+
+**Cost.** One more stored field, and one more parameter for each row of a write from a query. The random queries had no windows, and a window's `PARTITION BY` such a key was not compared.

@@ -18,4 +18,4 @@ All were on the list of open bugs.
 **Test.** `SetConfigTest` and lines of `sessions.sql`. Nine cases and four lines failed before.
 
 **Cost.** A condition with `set_config` in it finds no rows by key. Each call is still made once for a statement, in the order written, so a
-`current_setting` before it doesn't see its value in later rows. A cursor's casts follow the zone of its `DECLARE`. These two were found by reading.
+`current_setting` before it doesn't see its value in later rows. That was found by reading, as was [a cursor's zone](bug-cursor-keeps-the-zone-of-its-declare.md).

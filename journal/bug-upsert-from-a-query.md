@@ -7,7 +7,7 @@
 name.
 
 **Fix.** A row is changed twice exactly when one that is not the last with its key changes it. The query numbers each key's rows
-from the end, and the source refuses to store any but the last. A table keeps its key's name.
+from the end, and the source refuses to store any but the last. A table keeps its key's name. The numbering was [later replaced](bug-rare-statements-differ.md).
 
 **Test.** Lines of `sessions.sql`.
 

@@ -24,7 +24,7 @@ the second's rows. The developer had found by reading that no backup had the nam
 A view now stores its tables' names on the server too, so a backup has those of tables that are gone.
 
 **The exception.** A database that was made again, as from a dump, has other oids. Withholding every name there would fail all views of an ordinary recovery. So a table in `public` is taken on trust, unless some tables are recognized
-and it is younger than they all are. If the original was of another schema, and is gone, the view then reads the wrong table. Nothing in such a backup tells the two cases apart.
+and it is younger than they all are. If the original was of another schema, and is gone, the view then reads the wrong table. Nothing in such a backup tells the two cases apart. This stays open, as `old-backup-passes-a-view-to-a-table-in-public`.
 A table that was already gone under an earlier release is taken for one of `public` too.
 
 **Failed attempt.** Trusting only tables that are older than the publication, which a dump makes last, failed `PostgresUpgradeTest`: its server is made again with the publication first.

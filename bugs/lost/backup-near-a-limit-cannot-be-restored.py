@@ -27,11 +27,20 @@ if case == "row":
     db.execute("INSERT INTO a.t VALUES (1, repeat('x', 16777100))")
     if not control:
         db.execute(f"ALTER TABLE a.t ADD note text DEFAULT '{'y' * 200}'")
-rows = "SELECT count(*), sum(length(to_jsonb(t)::text)) FROM a.t"
-before = attempt(db, rows)
+
+
+def contents():
+    """From a replica, where the limit on a transaction doesn't apply."""
+    reader = cluster.connect()
+    reader.execute("BEGIN READ ONLY")
+    note = ", sum(length(note))" if case == "row" and not control else ""
+    return attempt(reader, f"SELECT count(*), sum(length(v)){note} FROM a.t")
+
+
+before = contents()
 saved = cluster.freshet("backup", "--to", str(SCRATCH / "backup")).strip()
 cluster.down()
 cluster.dir = SCRATCH / "new"
 done = cluster.freshet("restore", "--from", str(SCRATCH / "backup"), "--new-history", check=False)
-after = attempt(cluster.connect(), rows) if done.returncode == 0 else done.stderr.strip()
+after = contents() if done.returncode == 0 else done.stderr.strip()
 verdict(isinstance(after, list) and after == before, f"{saved}; it had {before}, and the restore gives {after}")
