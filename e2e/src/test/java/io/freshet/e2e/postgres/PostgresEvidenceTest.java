@@ -113,6 +113,21 @@ class PostgresEvidenceTest {
     }
 
     @Test
+    void aChildThatRejoinsItsParentIsReadByItsPresentColumns() {
+        try (Following source = Following.start(
+                "rejoined",
+                Following.shared(2),
+                "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE c (PRIMARY KEY (id)) INHERITS (t)",
+                "INSERT INTO c VALUES (1, 3)")) {
+            source.createView("rejoined_v", ALL);
+            source.assertSame("rejoined_v", ALL);
+            source.write("ALTER TABLE c NO INHERIT t; ALTER TABLE c RENAME n TO n_old; ALTER TABLE c ADD n int DEFAULT 7;"
+                    + " ALTER TABLE c INHERIT t");
+            source.assertSame("rejoined_v", ALL);
+        }
+    }
+
+    @Test
     void aViewsTableNeverPassesItsNameToOneOfAnotherSchema() {
         String tenant =
                 "CREATE SCHEMA %1$s CREATE TABLE t (owner text PRIMARY KEY); INSERT INTO %1$s.t VALUES ('%1$s')";

@@ -115,7 +115,7 @@ public final class Schema {
         for (Layout.Table table : layout.tables()) {
             String name = Check.notNull(names.get(table.oid()), "the table's name");
             Followed known = byOid.get(table.oid());
-            TableDef before = known == null ? byName.get(name) : known.table();
+            TableDef before = lastDefinitionOf(table, name);
             List<Integer> places = table.columns().stream()
                     .map(column -> placeOf(column, known, before))
                     .toList();
@@ -254,24 +254,53 @@ public final class Schema {
                                 .toList());
     }
 
-    private static Followed withHeirs(Followed table, Map<Long, Followed> all, long position) {
+    private Followed withHeirs(Followed table, Map<Long, Followed> all, long position) {
         List<Long> relations = new ArrayList<>();
         List<String> unfollowed = new ArrayList<>();
+        boolean rematched = false;
         for (Layout.Heir heir : table.published().heirs()) {
             Followed followed = all.get(heir.oid());
             if (followed == null) {
                 unfollowed.add(heir.name());
             } else {
                 relations.add(followed.table().relation());
+                rematched |= isRematched(table, followed);
             }
         }
         Upstream.Heirs was = table.table().heirs();
         boolean partitioned = table.published().partitioned();
-        boolean same =
-                was.equals(new Upstream.Heirs(relations, unfollowed, partitioned, Math.min(was.since(), position)));
+        boolean same = !rematched
+                && was.equals(new Upstream.Heirs(relations, unfollowed, partitioned, Math.min(was.since(), position)));
         return same
                 ? table
                 : table.with(table.upstream().with(new Upstream.Heirs(relations, unfollowed, partitioned, position)));
+    }
+
+    /** Columns are inherited by name. A child that has been away may have another column under one of its parent's names. */
+    private boolean isRematched(Followed parent, Followed child) {
+        TableDef parentWas = keptDefinitionOf(parent);
+        TableDef childWas = keptDefinitionOf(child);
+        return parentWas != null
+                && childWas != null
+                && parentWas.visiblePlaces().stream()
+                        .filter(parent.table().visiblePlaces()::contains)
+                        .anyMatch(place ->
+                                namesakeIn(childWas, parentWas, place) != namesakeIn(child.table(), parent.table(), place));
+    }
+
+    private static int namesakeIn(TableDef child, TableDef parent, int place) {
+        return ColumnDef.indexOf(child.columns(), parent.columns().get(place).name());
+    }
+
+    /** The table's last definition, unless it is copied afresh. */
+    private @Nullable TableDef keptDefinitionOf(Followed table) {
+        TableDef before = lastDefinitionOf(table.published(), table.table().name());
+        return before != null && before.id() == table.id() ? before : null;
+    }
+
+    private @Nullable TableDef lastDefinitionOf(Layout.Table table, String name) {
+        Followed known = byOid.get(table.oid());
+        return known == null ? byName.get(name) : known.table();
     }
 
     /** NOT NULL can be dropped under a view, so only the key is declared to be. */
