@@ -63,6 +63,7 @@ public sealed interface TypeDetail {
      *
      * @param exactEquality whether two values are equal exactly when their texts are
      * @param holdsNames true if a part of it is of a type such as {@code regclass}, and otherwise null
+     * @param hasOwnDelimiter true if PostgreSQL puts something else than a comma between them in an array, and otherwise null
      */
     @Tag(2)
     record Opaque(
@@ -70,7 +71,9 @@ public sealed interface TypeDetail {
             String name,
             boolean composite,
             boolean exactEquality,
-            @Nullable Boolean holdsNames) implements Named {}
+            @Nullable Boolean holdsNames,
+            @Nullable Boolean hasOwnDelimiter)
+            implements Named {}
 
     /**
      * How a database counts and writes {@code money}.

@@ -24,6 +24,8 @@ import io.freshet.sql.bound.SystemObjects;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a statement may take from the tables of a followed database, and what it may not. */
 class FollowedBindingTest {
@@ -36,7 +38,7 @@ class FollowedBindingTest {
             Collated.Strength.IMPLICIT));
 
     private static final SqlType MATRIX = SqlType.of(TypeKind.OPAQUE)
-            .withDetail(new TypeDetail.Opaque("pg_catalog", "integer[][]", false, false, null));
+            .withDetail(new TypeDetail.Opaque("pg_catalog", "integer[][]", false, false, null, null));
 
     private Catalog catalog = Catalog.empty(List.of("s"))
             .apply(List.of(new CatalogChange.CreateSource(new SourceDef(1, "shop", List.of(), "p", 0, 0))))
@@ -138,6 +140,25 @@ class FollowedBindingTest {
     void anArrayOfItsArraysIsRefused() {
         assertThatThrownBy(() -> bind("SELECT array_agg(k) FROM shop.matrices"))
                 .hasMessageContaining("several dimensions");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            xml | k::text              | concat(k)
+            xml | ARRAY[k]::varchar[]  | ARRAY[k]::text
+            xml | quote_literal(k)     | format('%L', k)
+            box | ARRAY[k]::text       | ARRAY[k]::text[]
+            box | concat(array_agg(k)) | array_to_string(array_agg(k), ';')
+            """)
+    void aTextThatIsNotTheServersIsRefused(String type, String refused, String taken) {
+        SqlType opaque = SqlType.of(TypeKind.OPAQUE)
+                .withDetail(new TypeDetail.Opaque(
+                        "pg_catalog", type, false, false, null, type.equals("box") ? true : null));
+        catalog = catalog.apply(new CatalogChange.CreateTable(table(20, "things", opaque, Upstream.Heirs.NONE)));
+
+        assertThatThrownBy(() -> bind("SELECT " + refused + " FROM shop.things"))
+                .hasMessageContaining("not supported");
+        assertThat(select("SELECT " + taken + " FROM shop.things").columns()).hasSize(1);
     }
 
     private static TableDef table(long id, String name, SqlType key, Upstream.Heirs heirs) {

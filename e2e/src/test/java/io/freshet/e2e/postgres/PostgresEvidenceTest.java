@@ -121,8 +121,9 @@ class PostgresEvidenceTest {
                 "INSERT INTO c VALUES (1, 3)")) {
             source.createView("rejoined_v", ALL);
             source.assertSame("rejoined_v", ALL);
-            source.write("ALTER TABLE c NO INHERIT t; ALTER TABLE c RENAME n TO n_old; ALTER TABLE c ADD n int DEFAULT 7;"
-                    + " ALTER TABLE c INHERIT t");
+            source.write(
+                    "ALTER TABLE c NO INHERIT t; ALTER TABLE c RENAME n TO n_old; ALTER TABLE c ADD n int DEFAULT 7;"
+                            + " ALTER TABLE c INHERIT t");
             source.assertSame("rejoined_v", ALL);
         }
     }

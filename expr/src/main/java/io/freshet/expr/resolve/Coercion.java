@@ -94,6 +94,7 @@ final class Coercion {
                     SqlState.CANNOT_COERCE,
                     "cannot cast type " + typed.type().withoutModifier() + " to " + type.withoutModifier());
         }
+        Exactness.checkCast(typed.type(), type);
         return folded(inZone(new Expr.Cast(
                 Encodings.guardCast(conventions.encoding(), typed, type),
                 type,

@@ -1,10 +1,13 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Collation;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.AggregateParts;
 import io.freshet.expr.function.Builtins;
@@ -64,12 +67,18 @@ final class Exactness {
     private static final Set<String> ORDERING =
             Set.of("<", "<=", ">", ">=", "greatest", "least", "min", "max", "array_sort", "width_bucket");
     private static final Set<String> CASING = Set.of("lower", "upper", "initcap", "casefold");
+    private static final Set<TypeKind> CAST_FROM_XML = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BPCHAR);
     private static final Pattern REGULAR_EXPRESSION = Pattern.compile("!?~\\*?|\\$?regexp_.*");
 
     private Exactness() {}
 
     /** Before an overload is chosen, since PostgreSQL may have one for a type of which we know nothing. */
     static void checkTypes(String name, List<Expr> arguments) {
+        if (name.equals("quote_literal") || name.equals("quote_nullable")) {
+            arguments.forEach(argument -> checkCast(argument.type(), SqlType.TEXT));
+        } else if (name.equals("concat") || name.equals("concat_ws") || name.equals("format")) {
+            arguments.forEach(argument -> checkOutput(argument.type()));
+        }
         boolean ofArrays =
                 arguments.stream().anyMatch(argument -> argument.type().isArray());
         if (CARRYING.contains(name) || (ofArrays && (name.equals("||") || EQUATING.contains(name)))) {
@@ -79,6 +88,32 @@ final class Exactness {
             if (argument.type().scalar().kind() == TypeKind.OPAQUE) {
                 throw argument.type().refusal(ORDERING.contains(name) ? "ordering" : "computing on");
             }
+        }
+    }
+
+    /** PostgreSQL's cast of {@code xml} gives the stored text, with a declaration that the server never sends. */
+    static void checkCast(SqlType from, SqlType to) {
+        if (from.isArray() != to.isArray()) {
+            checkOutput(from);
+        } else if (from.scalar().detail() instanceof TypeDetail.Opaque type
+                && type.schema().equals("pg_catalog")
+                && type.name().equals("xml")
+                && CAST_FROM_XML.contains(to.scalar().kind())) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "casting xml to " + to.scalar().withoutModifier()
+                            + " is not supported, since PostgreSQL does not send"
+                            + " a document's declaration: concat(value) gives its text without that");
+        }
+    }
+
+    private static void checkOutput(SqlType type) {
+        if (type.isArray()
+                && type.scalar().detail() instanceof TypeDetail.Opaque element
+                && element.hasOwnDelimiter() != null) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the text of an array of " + element.name() + " is not supported: use array_to_string");
         }
     }
 

@@ -284,8 +284,8 @@ public final class Schema {
                 && childWas != null
                 && parentWas.visiblePlaces().stream()
                         .filter(parent.table().visiblePlaces()::contains)
-                        .anyMatch(place ->
-                                namesakeIn(childWas, parentWas, place) != namesakeIn(child.table(), parent.table(), place));
+                        .anyMatch(place -> namesakeIn(childWas, parentWas, place)
+                                != namesakeIn(child.table(), parent.table(), place));
     }
 
     private static int namesakeIn(TableDef child, TableDef parent, int place) {

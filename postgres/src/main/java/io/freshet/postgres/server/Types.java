@@ -48,7 +48,8 @@ final class Types {
             @Nullable String extension,
             List<String> labels,
             List<Long> labelIds,
-            boolean holdsNames) {}
+            boolean holdsNames,
+            boolean hasOwnDelimiter) {}
 
     private final Session session;
     private final ServerCollations collations;
@@ -112,7 +113,12 @@ final class Types {
     private static SqlType opaque(Entry entry, String name, boolean composite, boolean exactEquality) {
         return SqlType.of(TypeKind.OPAQUE)
                 .withDetail(new TypeDetail.Opaque(
-                        entry.schema(), name, composite, exactEquality, entry.holdsNames() ? true : null));
+                        entry.schema(),
+                        name,
+                        composite,
+                        exactEquality,
+                        entry.holdsNames() ? true : null,
+                        entry.hasOwnDelimiter() ? true : null));
     }
 
     /** With what its values mean in this database, where that is not what they mean in Freshet's own tables. */
@@ -143,7 +149,8 @@ final class Types {
                              WITH RECURSIVE within(part) AS (
                                SELECT t.oid UNION SELECT inner_type FROM within, LATERAL (%s) i(inner_type))
                              SELECT FROM within JOIN pg_type p ON p.oid = part
-                             WHERE p.typnamespace = 'pg_catalog'::regnamespace AND p.typname ~ '^(reg|aclitem)')
+                             WHERE p.typnamespace = 'pg_catalog'::regnamespace AND p.typname ~ '^(reg|aclitem)'),
+                           typdelim <> ','
                     FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = %s""".formatted(INNER_TYPES, oid),
                     row -> new Entry(
                             row.getString(1),
@@ -156,7 +163,8 @@ final class Types {
                             row.getString(8),
                             CatalogRows.texts(row, 9),
                             CatalogRows.numbers(row, 10),
-                            row.getBoolean(11)));
+                            row.getBoolean(11),
+                            row.getBoolean(12)));
             entries.put(oid, entry);
         }
         return entry;
