@@ -207,6 +207,10 @@ final class Lead {
         }
     }
 
+    void onInputTaken() {
+        overrun.inputTaken(env.nanoTime());
+    }
+
     void observeSteps(Duration usual) {
         pace.observe(usual);
     }

@@ -8,13 +8,13 @@ import java.time.Duration;
  * slowed down.
  */
 final class Overrun {
-    /** A run that finishes no step for this long is stuck rather than slow. */
+    /** A run that takes in nothing for this long is stuck rather than slow. */
     private static final long STUCK_NANOS = Duration.ofSeconds(60).toNanos();
 
     private static final long BEHIND_MICROS = 2_000_000;
     private static final long RECOVERED_MICROS = 1_000_000;
 
-    private long finishedNanos;
+    private long progressNanos;
     private long lagMicros;
 
     /** How much of the lag has another cause. */
@@ -27,7 +27,12 @@ final class Overrun {
         excusedMicros = Math.min(newLagMicros, Math.max(excusedMicros, newLagMicros - lagMicros));
         overrun = newLagMicros > (overrun ? RECOVERED_MICROS : BEHIND_MICROS + excusedMicros);
         lagMicros = newLagMicros;
-        finishedNanos = nowNanos;
+        progressNanos = nowNanos;
+    }
+
+    /** The run has begun on another part of a step. The further it is behind, the longer its steps are. */
+    void inputTaken(long nowNanos) {
+        progressNanos = nowNanos;
     }
 
     /** The run is behind for a reason that fewer writes would not mend. */
@@ -37,6 +42,6 @@ final class Overrun {
     }
 
     boolean holds(long nowNanos) {
-        return overrun && nowNanos - finishedNanos < STUCK_NANOS;
+        return overrun && nowNanos - progressNanos < STUCK_NANOS;
     }
 }

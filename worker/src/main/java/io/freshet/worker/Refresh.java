@@ -328,6 +328,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             pace.fed(chunk.rows().size());
             dataflow.feed(chunk.input(), chunk.rows());
         }
+        if (lead != null) {
+            lead.onInputTaken();
+        }
         moreInput = portion.more();
         return afterStage(dataflow.beginPass(moreInput));
     }

@@ -27,6 +27,17 @@ class OverrunTest {
     }
 
     @Test
+    void itStaysOverrunThroughAStepOfMinutesUnlessItTakesInNothing() {
+        after(10, time -> time / 2);
+        for (int pass = 0; pass < 10; pass++) {
+            millis += 20_000;
+            assertThat(overrun.holds(millis * 1_000_000)).isTrue();
+            overrun.inputTaken(millis * 1_000_000);
+        }
+        assertThat(overrun.holds((millis + 61_000) * 1_000_000)).isFalse();
+    }
+
+    @Test
     void catchingUpAfterAStallOrOneHugeStepIsNot() {
         after(3, _ -> 100);
         millis += 30_000;
