@@ -1,7 +1,7 @@
 package io.freshet.controller;
 
-import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.placement.Group;
+import io.freshet.controller.protocol.Watch;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +33,9 @@ final class Setbacks {
     /** What a group waits for, with the history that led there. Gateways slow writers down for {@link Watch#OVERRUN}, so that stays as it is. */
     @Nullable
     String explain(Group group, @Nullable String waitingFor) {
-        if (waitingFor == null || waitingFor.equals(Watch.OVERRUN) || group.views().isEmpty()) {
+        if (waitingFor == null
+                || waitingFor.equals(Watch.OVERRUN)
+                || group.views().isEmpty()) {
             return waitingFor;
         }
         String breakage = breakages.get(group.views().getFirst());

@@ -41,6 +41,7 @@ final class ShardMoves {
         if (map.phase() == ShardMap.Phase.SETTLED) {
             return map;
         }
+        boolean areStoppedCopied = stores.copyStoppedViews(map);
         List<Group> working = groups.stream().filter(group -> !group.isBroken()).toList();
         if (working.stream().anyMatch(group -> group.predates(map, catalog))) {
             copiedSinceNanos = env.nanoTime();
@@ -48,7 +49,7 @@ final class ShardMoves {
         }
         // The overlap gives the new homes some history, for subscribers that are between two gateways.
         boolean due = env.nanoTime() - copiedSinceNanos >= overlap.toNanos();
-        return due && working.stream().allMatch(Group::isSettled) && stores.areServing(map.shards())
+        return due && areStoppedCopied && working.stream().allMatch(Group::isSettled) && stores.areServing(map.shards())
                 ? map.handingOver()
                 : map;
     }

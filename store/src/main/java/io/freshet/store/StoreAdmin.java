@@ -36,6 +36,7 @@ public final class StoreAdmin {
     private final Map<Integer, Bookmark> bookmarks;
     private final Past past;
     private final Timer watch;
+    private final StoppedMoves stoppedMoves;
     private ShardMap map;
     private long catalogVersion = -1;
     private List<ViewRef> views = List.of();
@@ -86,6 +87,7 @@ public final class StoreAdmin {
         this.past = past;
         this.env = env;
         this.moments = moments;
+        this.stoppedMoves = new StoppedMoves(env);
         this.map = env.config().shardMap();
         this.watch = env.onMembership(this::followMembership);
         followMembership();
@@ -130,6 +132,13 @@ public final class StoreAdmin {
                 .allMatch(shard -> shard != null && shard.mapped != null && shard.link.isResponsive());
     }
 
+    /** Goes on copying the stopped views that move under this map, and returns whether their new homes have them all. */
+    public boolean copyStoppedViews(ShardMap copying) {
+        return stoppedMoves.advance(
+                copying,
+                views.stream().filter(view -> stoppedViews.contains(view.id())).toList());
+    }
+
     /** Whether, under this map, the old homes have stopped serving and the new ones know how far they had got. */
     public boolean hasHandedOver(ShardMap handover) {
         return handover.equals(map) && map.to().stream().allMatch(shard -> client(shard).inheritedMap == map.version());
@@ -137,6 +146,7 @@ public final class StoreAdmin {
 
     public void close() {
         watch.cancel();
+        stoppedMoves.close();
         shards.values().forEach(shard -> shard.link.close());
     }
 
@@ -153,6 +163,7 @@ public final class StoreAdmin {
         }
         members.forEach(shard -> shards.computeIfAbsent(shard, _ -> new ShardClient(shard, config.storeVoters(shard))));
         if (remapped) {
+            stoppedMoves.close();
             shards.values().forEach(ShardClient::sendCatalog);
         }
     }
@@ -177,18 +188,27 @@ public final class StoreAdmin {
         map.to().forEach(heir -> client(heir).inherit(closed));
     }
 
-    private Legacy legacyOf(int heir, Map<Integer, Administration.Mapped> closed) {
+    private Command.Inherit inheritanceOf(int heir, Map<Integer, Administration.Mapped> closed) {
         Predicate<String> arrives = name -> map.isMoving(name) && map.newHome(name) == heir;
         List<Legacy.Departure> departures = new ArrayList<>();
+        List<Long> certain = new ArrayList<>();
         SortedMap<String, Tombstones> tombstones = new TreeMap<>();
         closed.forEach((shard, mapped) -> {
             Predicate<String> bequeathed = arrives.and(name -> map.oldHome(name) == shard);
             mapped.legacy().departures().stream()
                     .filter(departure -> bequeathed.test(departure.view().name()))
-                    .forEach(departures::add);
+                    .forEach(departure -> {
+                        departures.add(departure);
+                        long id = departure.view().id();
+                        if (stoppedViews.contains(id)
+                                && (departure.version() >= mapped.floor()
+                                        || mapped.vouched().contains(id))) {
+                            certain.add(id);
+                        }
+                    });
             // An old home that was restored from a backup may have shown more than it remembers.
             views.stream()
-                    .filter(view -> bequeathed.test(view.name()))
+                    .filter(view -> bequeathed.test(view.name()) && !certain.contains(view.id()))
                     .forEach(view -> departures.add(new Legacy.Departure(
                             view, mapped.floor(), past.latestOf(view.id()).orElse(null))));
             mapped.legacy().tombstones().forEach((name, marks) -> {
@@ -197,7 +217,7 @@ public final class StoreAdmin {
                 }
             });
         });
-        return new Legacy(departures, tombstones);
+        return new Command.Inherit(map.version(), new Legacy(departures, tombstones), certain);
     }
 
     /** A command is lost only with its session, so the catalog is repeated to each new leader. */
@@ -251,7 +271,7 @@ public final class StoreAdmin {
             long version = map.version();
             confirm(_ -> {
                 if (map.version() == version) {
-                    propose(new Command.Inherit(version, legacyOf(shard, closed)));
+                    propose(inheritanceOf(shard, closed));
                 }
             });
         }

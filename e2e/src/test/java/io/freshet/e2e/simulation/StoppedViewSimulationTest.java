@@ -3,6 +3,7 @@ package io.freshet.e2e.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view that is stopped at a limit, through restarts of all its shard's voters. */
 class StoppedViewSimulationTest {
@@ -105,6 +108,31 @@ class StoppedViewSimulationTest {
         }
         assertThat(ask("SET freshet.min_frontier = 'a:1,b:1000'; " + COUNT).value())
                 .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itTakesItsRowsAlongWhenItMoves(boolean shardsRestart) {
+        if (shardsRestart) {
+            stores.forEach(SimNode::restart);
+            assertThat(sql.run(COUNT)).isEqualTo("1");
+        }
+        Operator operator = new Operator(scenario);
+        operator.join(Role.STORE);
+        operator.change(
+                Membership.Change.draining(stores.stream().map(SimNode::name).toList()));
+        sim.runUntil(operator::isDone, ofSeconds(60));
+        if (shardsRestart) {
+            sim.runFor(ofSeconds(2));
+            nodes(Role.STORE).forEach(SimNode::restart);
+        }
+        sim.runFor(ofSeconds(3));
+        nodes(Role.GATEWAY).forEach(SimNode::restart);
+        assertThat(sql.run(COUNT)).isEqualTo("1");
+
+        sql.run("DELETE FROM a.ids WHERE id > 2");
+        sim.runFor(ofSeconds(125));
+        assertThat(sql.run(COUNT)).isEqualTo("64");
     }
 
     private SqlClient.Answer ask(String query) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that declare a shard's views and ask where they stand. */
 public final class Administration {
     /** The controller sends commands, and the leader says where the shard stands. */
-    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 5, Order.class, Notice.class);
+    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 6, Order.class, Notice.class);
 
     public static final Protocol<Describe, Description> DESCRIBE =
             Protocol.of("store.describe", 1, Describe.class, Description.class);
@@ -45,9 +45,10 @@ public final class Administration {
      *
      * @param legacy the views that left under this map, and every tombstone
      * @param floor the shard may have forgotten what it published before this version
+     * @param vouched the views of which it has forgotten nothing even so
      */
     @Tag(2)
-    public record Mapped(long mapVersion, Legacy legacy, long floor) implements Notice {}
+    public record Mapped(long mapVersion, Legacy legacy, long floor, List<Long> vouched) implements Notice {}
 
     /** The shard has applied an {@link Command.Inherit}. */
     @Tag(3)

@@ -31,9 +31,18 @@ public sealed interface Command {
         public static final Moves NONE = new Moves(0, new long[0], new long[0]);
     }
 
-    /** Takes on the past of the arriving views, so that none of them goes back when it is shown. */
+    /**
+     * Takes on the past of the arriving views, so that none of them goes back when it is shown.
+     *
+     * @param certain stopped views of which nothing later than their departure was ever shown, so that it doesn't matter what
+     *     this shard has forgotten; null before format 4
+     */
     @Tag(2)
-    record Inherit(long mapVersion, Legacy legacy) implements Command {}
+    record Inherit(long mapVersion, Legacy legacy, @Nullable List<Long> certain) implements Command {
+        public Inherit(long mapVersion, Legacy legacy) {
+            this(mapVersion, legacy, null);
+        }
+    }
 
     /** Puts the claimed views under one new lease, if every claim still holds. */
     @Tag(3)

@@ -74,7 +74,11 @@ final class ControlSession implements Link.Listener<Administration.Order> {
         Shard shard = leadership.shard();
         if (toldOfMap < shard.directory().mapVersion()) {
             toldOfMap = shard.directory().mapVersion();
-            link.send(new Administration.Mapped(toldOfMap, shard.directory().legacy(), shard.floor()));
+            link.send(new Administration.Mapped(
+                    toldOfMap,
+                    shard.directory().legacy(),
+                    shard.floor(),
+                    shard.parking().vouched()));
         }
     }
 }

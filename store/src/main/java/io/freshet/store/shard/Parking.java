@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * controller's check, has all that it ever showed.
  *
  * @param waking those that have not been leased since they were woken
- * @param vouched those that were parked when the last doubt was answered
+ * @param vouched those that were parked when the last doubt was answered, or have since arrived from a shard that was certain of them
  */
 public record Parking(List<Long> parked, List<Long> waking, List<Long> vouched) {
     static final Parking NONE = new Parking(List.of(), List.of(), List.of());
@@ -33,6 +33,10 @@ public record Parking(List<Long> parked, List<Long> waking, List<Long> vouched) 
 
     Parking vouch() {
         return new Parking(parked, waking, parked);
+    }
+
+    Parking arrive(List<Long> certain) {
+        return new Parking(parked, waking, with(vouched, certain));
     }
 
     private static List<Long> with(List<Long> some, List<Long> more) {

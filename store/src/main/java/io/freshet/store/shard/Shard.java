@@ -87,8 +87,8 @@ public final class Shard implements MapOwner {
     public @Nullable Moment published(StoredView view) {
         Moment moment = view.moment();
         return moment != null
-                        && moment.seq() >= opening.floor
-                        && (restart().mayShow(moment) || parking().vouched().contains(view.id()))
+                        && ((moment.seq() >= opening.floor && restart().mayShow(moment))
+                                || parking().vouched().contains(view.id()))
                         && directory.mayShow(view, moment)
                 ? moment
                 : null;
@@ -130,7 +130,7 @@ public final class Shard implements MapOwner {
                     yield new Result.Contested();
                 }
                 directory.inherit(inherit.legacy());
-                yield new Result.Applied();
+                yield set(parking().arrive(Objects.requireNonNullElse(inherit.certain(), List.of())));
             }
             case Command.Acquire acquire -> acquire(acquire);
             case Command.Park(List<Long> views) ->
@@ -223,7 +223,8 @@ public final class Shard implements MapOwner {
         List<String> marks = Stream.concat(opening.marks.stream(), reopen.marks().stream())
                 .distinct()
                 .toList();
-        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart, opening.parking);
+        // A view that is parked in this log may have gone on in the part that is lost.
+        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1), opening.restart, Parking.NONE);
         return makeUpForLoss(
                 Objects.requireNonNullElseGet(reopen.tombstones(), TreeMap::new), reopen.reached(), opening.floor);
     }
