@@ -19,6 +19,8 @@ public final class Acks {
     private final AtomicReferenceArray<Page> ring;
     private final AtomicLong highest;
     private final AtomicLong count = new AtomicLong();
+    private final AtomicLong latest = new AtomicLong(Clock.NEVER);
+    private final AtomicLong longestSilence = new AtomicLong();
 
     /** Times the commits after position {@code loaded}, and keeps at least the last {@code capacity} of them. */
     public Acks(long loaded, long capacity) {
@@ -43,7 +45,16 @@ public final class Acks {
         }
         highest.accumulateAndGet(position, Math::max);
         count.incrementAndGet();
+        long before = latest.getAndUpdate(last -> last == Clock.NEVER || time > last ? time : last);
+        if (before != Clock.NEVER) {
+            longestSilence.accumulateAndGet(time - before, Math::max);
+        }
         return true;
+    }
+
+    /** The longest time between two acknowledgements, of those that ended since the last call. */
+    long takeLongestSilence() {
+        return longestSilence.getAndSet(0);
     }
 
     /** Records the next commit of a PostgreSQL source. */

@@ -128,6 +128,8 @@ public final class Meters {
         return new Tick(
                 rate,
                 Percentiles.of(recentCommits).p99(),
+                Percentiles.of(recentCommits).max(),
+                Clock.millis(acks.values().stream().mapToLong(Acks::takeLongestSilence).max().orElse(0)),
                 Percentiles.of(reads.takeRecent()).p99(),
                 freshness.p50(),
                 freshness.p99(),

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 /**
  * About one second of a run.
  *
+ * @param writeSilenceMs the longest time between two acknowledgements of one source
  * @param worstMsBySources the longest wait among the views on each set of sources, waits that haven't ended included
  * @param viewsStalled how many views were over 2 s behind
  * @param reason what the server said about one of those, or nothing
@@ -13,6 +14,8 @@ import java.util.SortedMap;
 public record Tick(
         long commitsPerS,
         double commitP99Ms,
+        double commitMaxMs,
+        double writeSilenceMs,
         double readP99Ms,
         double freshnessP50Ms,
         double freshnessP99Ms,

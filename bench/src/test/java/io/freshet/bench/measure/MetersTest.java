@@ -71,6 +71,16 @@ class MetersTest {
     }
 
     @Test
+    void aTickHasTheLongestSilenceOfASourceThatEndedInIt() {
+        meters.tick();
+        meters.acks("s").record(1001, millis(2200));
+        meters.acks("s").record(1002, millis(2201));
+
+        assertThat(meters.tick().writeSilenceMs()).isEqualTo(1200);
+        assertThat(meters.tick().writeSilenceMs()).isZero();
+    }
+
+    @Test
     void latencyRunsFromTheDueTimeAndLeavesOutTheWarmUp() {
         meters.commits().finished(millis(-1), millis(9000));
         meters.commits().finished(millis(10), millis(510));
