@@ -129,7 +129,10 @@ public final class Meters {
                 rate,
                 Percentiles.of(recentCommits).p99(),
                 Percentiles.of(recentCommits).max(),
-                Clock.millis(acks.values().stream().mapToLong(Acks::takeLongestSilence).max().orElse(0)),
+                Clock.millis(acks.values().stream()
+                        .mapToLong(Acks::takeLongestSilence)
+                        .max()
+                        .orElse(0)),
                 Percentiles.of(reads.takeRecent()).p99(),
                 freshness.p50(),
                 freshness.p99(),

@@ -13,7 +13,6 @@ import io.freshet.cli.status.ClusterStatus;
 import io.freshet.cli.status.Deadline;
 import io.freshet.cli.status.Logins;
 import io.freshet.consensus.member.Member;
-import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.NodeSpec;
@@ -108,7 +107,7 @@ public final class BenchCluster implements Cluster, AutoCloseable {
 
     @Override
     public void kill(String node, int secondsDown) throws IOException {
-        Map<String, AdminClient.Report> earlier = admin.reports(List.of(node));
+        Map<String, Long> earlier = admin.client().starts(List.of(node));
         if (isHere()) {
             cluster.processes().kill(List.of(node));
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(secondsDown));
@@ -134,7 +133,7 @@ public final class BenchCluster implements Cluster, AutoCloseable {
 
     @Override
     public void lose(List<String> nodes, int secondsSilent) throws IOException {
-        Map<String, AdminClient.Report> earlier = admin.reports(nodes);
+        Map<String, Long> earlier = admin.client().starts(nodes);
         admin.client().pause(nodes, secondsSilent, true);
         awaitReturn(nodes, earlier);
     }
@@ -202,7 +201,7 @@ public final class BenchCluster implements Cluster, AutoCloseable {
         return new Cost.Use(node, role, used.cpuMillis(), used.residentBytes());
     }
 
-    private void awaitReturn(List<String> nodes, Map<String, AdminClient.Report> earlier) {
+    private void awaitReturn(List<String> nodes, Map<String, Long> earlier) {
         try (Steering steering = new Steering(cluster, _ -> {})) {
             steering.awaitReady(nodes, earlier);
         }

@@ -1,5 +1,6 @@
 package io.freshet.cli.command;
 
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Steering;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -23,9 +24,15 @@ final class DrainCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        try (Steering steering = new Steering(cluster(), out()::println)) {
+        LocalCluster cluster = cluster();
+        try (Steering steering = new Steering(cluster, out()::println)) {
             ClusterConfig config = steering.refresh();
-            List<NodeSpec> nodes = names.stream().map(config::node).toList();
+            // One that only the file still named has left since an earlier drain was interrupted.
+            List<NodeSpec> nodes = names.stream()
+                    .filter(name -> config.find(name).isPresent()
+                            || cluster.config().find(name).isEmpty())
+                    .map(config::node)
+                    .toList();
             List<String> leaving = nodes.stream()
                     .flatMap(node -> node.role() == Role.STORE ? config.groupOf(node).stream() : Stream.of(node.name()))
                     .distinct()

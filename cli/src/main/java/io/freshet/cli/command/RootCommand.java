@@ -5,7 +5,13 @@ import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
 import io.freshet.core.SqlException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -81,10 +87,23 @@ public final class RootCommand {
     private static String describe(Throwable e) {
         return switch (e) {
             case CompletionException _ when e.getCause() != null -> describe(e.getCause());
-            case FileSystemException _ -> e.getClass().getSimpleName() + ": " + e.getMessage();
+            case UncheckedIOException wrapped -> describe(wrapped.getCause());
+            case FileSystemException file when file.getReason() == null -> file.getMessage() + ": " + reasonOf(file);
             case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _ ->
                 Objects.requireNonNullElse(e.getMessage(), e.toString());
             default -> e.toString();
+        };
+    }
+
+    /** The library says these by their class alone. */
+    private static String reasonOf(FileSystemException e) {
+        return switch (e) {
+            case NoSuchFileException _ -> "no such file or folder";
+            case AccessDeniedException _ -> "permission denied";
+            case FileAlreadyExistsException _ -> "a file of that name is in the way";
+            case NotDirectoryException _ -> "not a folder";
+            case DirectoryNotEmptyException _ -> "the folder is not empty";
+            default -> "can't be used";
         };
     }
 

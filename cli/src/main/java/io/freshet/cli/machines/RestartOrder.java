@@ -62,7 +62,7 @@ final class RestartOrder {
             if (machines.size() >= machinesAtOnce && !machines.contains(node.machine())) {
                 continue;
             }
-            if (isCrowded(node, batch)) {
+            if (isCrowded(node, batch) || batch.stream().anyMatch(other -> isGateway(other) != isGateway(node))) {
                 continue;
             }
             // A leader goes last of its group, which then has only one election, and never along with another.
@@ -91,6 +91,11 @@ final class RestartOrder {
                         .distinct()
                         .count()
                 > STARTS_ON_A_MACHINE;
+    }
+
+    /** Gateways go by themselves: their clients take long to move, and what was known of stand-ins would be stale by then. */
+    private static boolean isGateway(NodeSpec node) {
+        return node.role() == Role.GATEWAY;
     }
 
     private static List<String> standIns(NodeSpec node, ClusterConfig config) {

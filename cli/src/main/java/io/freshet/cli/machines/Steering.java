@@ -8,7 +8,6 @@ import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.load.RunLoad;
-import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
@@ -21,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,8 +36,8 @@ public final class Steering implements AutoCloseable {
 
     private static final Duration REMINDER = Duration.ofSeconds(10);
 
-    /** Not worth moving. */
-    private static final int FEW_CLIENTS = 10;
+    /** Clients that come straight back can't hold a restart up for more rounds than this. */
+    private static final int MOST_ROUNDS = 30;
 
     private final ClusterFolder folder;
     private final Admin admin;
@@ -127,19 +127,24 @@ public final class Steering implements AutoCloseable {
                         : Optional.empty();
             });
             List<String> names = batch.stream().map(NodeSpec::name).toList();
+            List<String> gateways = batch.stream()
+                    .filter(node -> node.role() == Role.GATEWAY)
+                    .map(NodeSpec::name)
+                    .toList();
             if (!names.isEmpty()) {
                 progress.accept(
                         "Restarting " + describe(names) + "; " + order.left().size() + " to go");
                 batch.forEach(before);
+                relieve(gateways);
                 restart(names);
             }
             // Half the clients also warm a gateway's code, before it has to take them all.
-            if (batch.stream().anyMatch(node -> node.role() == Role.GATEWAY)) {
+            if (!gateways.isEmpty()) {
                 spreadClients();
             }
         }
         await(() -> controller.catalog().views().stream()
-                .filter(view -> !controller.isSettled(view.id()))
+                .filter(view -> !controller.isSettled(view.id()) && !isStopped(view.id()))
                 .findFirst()
                 .map(view -> "the standby of " + view.name()));
     }
@@ -149,18 +154,23 @@ public final class Steering implements AutoCloseable {
         ClusterConfig config = refresh();
         List<String> voters =
                 config.active(Role.STORE).stream().map(NodeSpec::name).toList();
-        Map<String, AdminClient.Report> earlier = admin.reports(voters);
+        Map<String, Long> earlier = admin.client().starts(voters);
         commit(Membership.Change.restoringStoresAfter(config.membership()));
         awaitReady(voters, earlier);
     }
 
-    /** Returns when these nodes have caught up. A node that still has the given pid has yet to restart. */
-    public void awaitReady(List<String> names, Map<String, AdminClient.Report> earlier) {
+    /** Returns when these nodes have caught up. A node that is still in the given start has yet to restart. */
+    public void awaitReady(List<String> names, Map<String, Long> earlier) {
         List<String> waiting = new ArrayList<>(names);
+        Map<String, Long> unchanged = new HashMap<>(earlier);
         await(() -> {
+            admin.client().starts(List.copyOf(unchanged.keySet())).forEach((name, start) -> {
+                if (!start.equals(unchanged.get(name))) {
+                    unchanged.remove(name);
+                }
+            });
             admin.reports(waiting).forEach((name, report) -> {
-                AdminClient.Report old = earlier.get(name);
-                if (report.status().ready() && (old == null || old.pid() != report.pid())) {
+                if (report.status().ready() && !unchanged.containsKey(name)) {
                     waiting.remove(name);
                 }
             });
@@ -174,7 +184,7 @@ public final class Steering implements AutoCloseable {
     }
 
     private void restart(List<String> names) throws IOException {
-        Map<String, AdminClient.Report> earlier = admin.reports(names);
+        Map<String, Long> earlier = admin.client().starts(names);
         // The others are left to whatever has started them, which knows their folders.
         List<String> ending = new ArrayList<>(admin.config().layout() == null ? cluster.startedHere(names) : List.of());
         admin.client().restart(names);
@@ -198,26 +208,49 @@ public final class Steering implements AutoCloseable {
         }
     }
 
+    /** The last round is left to the gateways themselves, as they end. */
+    private void relieve(List<String> leaving) {
+        if (!leaving.isEmpty()) {
+            moveClients(leaving, 0, false);
+            awaitReady(
+                    gateways().stream().filter(name -> !leaving.contains(name)).toList(), Map.of());
+        }
+    }
+
     /** Clients that go to the next gateway in their list have all ended up on one. Each round moves its surplus on. */
     private void spreadClients() {
-        List<String> gateways =
-                admin.config().active(Role.GATEWAY).stream().map(NodeSpec::name).toList();
-        for (int round = 1; round < gateways.size(); round++) {
-            Map<String, Integer> clients = admin.client().keepClients(gateways, Integer.MAX_VALUE);
-            int even = (int) Math.ceil(clients.values().stream()
-                    .mapToInt(Integer::intValue)
-                    .average()
-                    .orElse(0));
-            List<String> crowded = clients.keySet().stream()
-                    .filter(gateway -> clients.getOrDefault(gateway, 0) > even + even / 4 + FEW_CLIENTS)
-                    .toList();
+        for (int turn = 1; turn < gateways().size(); turn++) {
+            Map<String, Integer> clients = clients();
+            List<String> crowded = ClientMoves.crowded(clients);
             if (crowded.isEmpty()) {
                 return;
             }
             progress.accept("Spreading the clients of " + describe(crowded));
-            admin.client().keepClients(crowded, even);
-            awaitReady(crowded, Map.of());
+            moveClients(crowded, ClientMoves.evenShare(clients), true);
         }
+    }
+
+    /** Has these gateways let clients go, a round at a time, until each has {@code goal} or is one round from it. */
+    private void moveClients(List<String> givers, int goal, boolean toTheEnd) {
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            Map<String, Integer> kept = ClientMoves.nextRound(clients(), givers, goal);
+            boolean isLast = kept.values().stream().allMatch(most -> most == goal);
+            if (toTheEnd || !isLast) {
+                kept.forEach((gateway, most) -> admin.client().keepClients(List.of(gateway), most));
+                awaitReady(givers, Map.of());
+            }
+            if (isLast) {
+                return;
+            }
+        }
+    }
+
+    private Map<String, Integer> clients() {
+        return admin.client().keepClients(gateways(), Integer.MAX_VALUE);
+    }
+
+    private List<String> gateways() {
+        return admin.config().active(Role.GATEWAY).stream().map(NodeSpec::name).toList();
     }
 
     private boolean leads(String voter) {
@@ -232,9 +265,20 @@ public final class Steering implements AutoCloseable {
                 == names.size();
     }
 
-    /** Nothing is known of the runs while the controller elects a leader. */
+    /** The runs that a restart must spare. Nothing is known of them while the controller elects a leader. */
     private Optional<List<RunLoad>> runs() {
-        return controller.load().handle((runs, _) -> Optional.ofNullable(runs)).join();
+        return controller
+                .load()
+                .handle((runs, _) -> Optional.ofNullable(runs))
+                .join()
+                .map(runs -> runs.stream()
+                        .filter(run -> !run.views().stream().allMatch(this::isStopped))
+                        .toList());
+    }
+
+    /** Such a view has no run to lose, and won't get one by waiting. */
+    private boolean isStopped(long view) {
+        return controller.breakage(view) != null;
     }
 
     private void commit(Membership.Change change) throws IOException {

@@ -66,6 +66,21 @@ class MistakesTest {
     }
 
     @Test
+    void aFileInAFoldersPlaceIsNamedInPlainWords() throws IOException {
+        Path file = Files.createFile(dir.resolve("file"));
+
+        assertThat(run(
+                        "init",
+                        "--machines",
+                        "127.0.0.1",
+                        "--dir",
+                        file.resolve("inside").toString()))
+                .isNotZero();
+
+        assertThat(err.toString()).hasLineCount(1).contains(file + ": a file of that name is in the way");
+    }
+
+    @Test
     void faultsMustBeAllowedAndTheLayoutCannotChange() throws IOException {
         writeClusterFile();
 

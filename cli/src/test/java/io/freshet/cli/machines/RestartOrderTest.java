@@ -95,6 +95,13 @@ class RestartOrderTest {
     }
 
     @Test
+    void aGatewayGoesByItself() {
+        assertThat(batches(Set.of()))
+                .filteredOn(batch -> batch.stream().anyMatch(name -> name.startsWith("gateway")))
+                .containsExactly(List.of("gateway-1"), List.of("gateway-2"));
+    }
+
+    @Test
     void aLeaderGoesLastOfItsGroup() {
         leaders.add("s-1");
         List<String> voters = batches(Set.of()).stream()

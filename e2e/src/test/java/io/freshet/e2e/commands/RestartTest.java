@@ -81,6 +81,32 @@ class RestartTest {
         }
     }
 
+    @Test
+    void aDrainIsRunAgainAndABackupOutlastsANewShard(@TempDir Path scratch) throws IOException {
+        Path backup = scratch.resolve("backup");
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.psql(
+                            "CREATE TABLE a.t (id int PRIMARY KEY)",
+                            "INSERT INTO a.t VALUES (1)",
+                            "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t")
+                    .succeeded();
+            cluster.freshet("backup", "--to", backup).succeeded();
+            cluster.freshet(
+                            "apply",
+                            "--shards",
+                            cluster.config().shardMap().shards().size() + 1)
+                    .succeeded();
+            cluster.freshet("restore", "--from", backup).succeeded();
+            assertThat(cluster.psql("SELECT * FROM v").succeeded()).isEqualTo("1");
+
+            Path stale = Files.createDirectory(scratch.resolve("stale"));
+            cluster.config().save(stale.resolve(ClusterConfig.FILE_NAME));
+            cluster.freshet("drain", "gateway-2").succeeded();
+            Program.freshet("drain", "gateway-2", "--dir", stale).succeeded();
+            assertThat(cluster.freshet("drain", "a-r9").failed()).contains("a-r9");
+        }
+    }
+
     /** Returns the gateway that it ends up on. */
     private int write(TestCluster cluster) throws InterruptedException {
         for (int gateway = 1; ; gateway = 3 - gateway) {

@@ -32,6 +32,7 @@ class RunawayViewTest {
                     () -> cluster.psql("SELECT frontier, waiting_for FROM freshet.views WHERE name = 'pairs'")
                             .succeeded()
                             .matches("(?s)shop:0.*limit of 8 MB of disk.*"));
+            assertThat(cluster.freshet("restart").succeeded()).contains("Every node has been restarted");
             assertThat(cluster.psql(
                                     "CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT count(DISTINCT (id * 10000 + other)) FROM pairs")
                             .failed())

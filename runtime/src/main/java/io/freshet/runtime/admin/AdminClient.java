@@ -83,6 +83,17 @@ public final class AdminClient {
         return reports(ask(nodes, new AdminMessages.GetStatus(), timeout));
     }
 
+    /** For each node that answers, a number that is new at every start. A pid isn't, in a container. */
+    public Map<String, Long> starts(List<String> nodes) {
+        Map<String, Long> starts = new LinkedHashMap<>();
+        ask(nodes, new AdminMessages.GetStart(), ORDER_TIMEOUT).forEach((node, outcome) -> {
+            if (outcome instanceof Outcome.Done(AdminMessages.Start(long id))) {
+                starts.put(node, id);
+            }
+        });
+        return starts;
+    }
+
     /** What the nodes that answer in time have counted. */
     public List<Readings> readings(Duration timeout) {
         List<Readings> all = new ArrayList<>();

@@ -29,6 +29,9 @@ final class AdminMessages {
     @Tag(10)
     record KeepClients(int most) implements Request {}
 
+    @Tag(11)
+    record GetStart() implements Request {}
+
     sealed interface Fault extends Request {}
 
     @Tag(5)
@@ -63,4 +66,7 @@ final class AdminMessages {
 
     @Tag(5)
     record Clients(int count) implements Reply {}
+
+    @Tag(6)
+    record Start(long id) implements Reply {}
 }

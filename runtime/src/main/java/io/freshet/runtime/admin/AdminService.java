@@ -54,6 +54,7 @@ public final class AdminService {
     private final Env env;
     private final Env nodeLoop;
     private final Controls controls;
+    private final long startId;
     private final MeterRegistry meters = Readings.newRegistry();
     private @Nullable Node node;
     private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
@@ -67,6 +68,7 @@ public final class AdminService {
         this.env = env;
         this.nodeLoop = nodeLoop;
         this.controls = controls;
+        this.startId = env.random().nextLong();
         env.execute(() -> Calls.serve(env.network(), AdminMessages.PROTOCOL, this::handle));
         env.execute(() -> Heartbeat.start(env, this::examine));
     }
@@ -83,6 +85,7 @@ public final class AdminService {
         }
         switch (request) {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
+            case AdminMessages.GetStart _ -> responder.accept(new AdminMessages.Start(startId));
             case AdminMessages.GetReadings _ ->
                 responder.accept(new AdminMessages.Counted(Readings.of(env.self(), meters)));
             case AdminMessages.Adopt(Membership membership) -> {

@@ -1,0 +1,58 @@
+package io.freshet.cli.machines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.status.Admin;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.NodeProcess;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SteeringTest {
+    private static final String NODE = "controller-1";
+
+    @TempDir
+    private Path dir;
+
+    /** Both starts are in this JVM, so they have one pid, as in a container. */
+    @Test
+    void seesARestartThatKeepsThePid() throws IOException {
+        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.controller(1, "127.0.0.1", freePort())));
+        config.save(dir.resolve(ClusterConfig.FILE_NAME));
+        try (Admin admin = new Admin(config);
+                Steering steering = new Steering(LocalCluster.open(dir), _ -> {})) {
+            CompletableFuture<Void> restarted;
+            try (NodeProcess _ = start(config)) {
+                steering.awaitReady(List.of(NODE), Map.of());
+                Map<String, Long> earlier = admin.client().starts(List.of(NODE));
+                restarted = CompletableFuture.runAsync(() -> steering.awaitReady(List.of(NODE), earlier));
+                assertThat(restarted.copy()).failsWithin(Duration.ofSeconds(1));
+            }
+            try (NodeProcess _ = start(config)) {
+                assertThat(restarted).succeedsWithin(Duration.ofMinutes(1));
+            }
+        }
+    }
+
+    private NodeProcess start(ClusterConfig config) throws IOException {
+        return NodeProcess.start(
+                config, NODE, dir.resolve(NODE), _ -> () -> new NodeStatus(true, false, 0, ""), _ -> {});
+    }
+
+    private static int freePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}
