@@ -86,8 +86,7 @@ public final class RootCommand {
 
     private static String describe(Throwable e) {
         return switch (e) {
-            case CompletionException _ when e.getCause() != null -> describe(e.getCause());
-            case UncheckedIOException wrapped -> describe(wrapped.getCause());
+            case CompletionException _, UncheckedIOException _ when e.getCause() != null -> describe(e.getCause());
             case FileSystemException file when file.getReason() == null -> file.getMessage() + ": " + reasonOf(file);
             case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _ ->
                 Objects.requireNonNullElse(e.getMessage(), e.toString());
