@@ -5,9 +5,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The output of {@code freshet status --json}. */
-public record Status(JsonNode json) {
-    public List<Node> nodes() {
-        return json.path("nodes").valueStream().map(Node::of).toList();
+public record Status(JsonNode json, List<Node> nodes) {
+    /** Finds the nodes' processes at once, while the pids are still theirs. */
+    Status(JsonNode json) {
+        this(json, json.path("nodes").valueStream().map(Node::of).toList());
     }
 
     public List<Node> nodes(Predicate<Node> test) {
