@@ -1,7 +1,6 @@
 package io.freshet.controller;
 
 import io.freshet.controller.placement.Group;
-import io.freshet.controller.protocol.Watch;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,12 +29,10 @@ final class Setbacks {
         breakages.keySet().retainAll(unpublished);
     }
 
-    /** What a group waits for, with the history that led there. Gateways slow writers down for {@link Watch#OVERRUN}, so that stays as it is. */
+    /** What a group waits for, with the history that led there. An evicted view is thus never a reason to slow writers down. */
     @Nullable
     String explain(Group group, @Nullable String waitingFor) {
-        if (waitingFor == null
-                || waitingFor.equals(Watch.OVERRUN)
-                || group.views().isEmpty()) {
+        if (waitingFor == null || group.views().isEmpty()) {
             return waitingFor;
         }
         String breakage = breakages.get(group.views().getFirst());
