@@ -40,3 +40,11 @@ The four scripts of fixed clock bugs are ok, in one run each. No real machine wa
 **Cost.** A true leap of a day takes four minutes to follow, and one of a week 28. A restart no longer shortens that, unless the machines boot again. Dropping the views and creating them again does.
 After a reboot of the voters' machines, the first moment waits for a round of readings: up to 1 s if a node is silent, and 5 s if most are.
 There is a new file `clock` in a controller's folder, a protocol `wall-clock`, and version 3 of `controller/clock`. Nothing is sent while the clocks agree with the time.
+
+## `AFTER` on a view that is made again once time has been set back
+
+The earlier review suspected `72000` here, and a run on real processes showed it: the dropped view's tombstone is in the future, and covers the new view's frontiers. It ended with the next commit to the view's source.
+A view without `now()` that was made again in the same run did exactly the same, as the manual says it may.
+
+It was left so. Time passes the same values twice, so both views may really publish one frontier. Forgetting such tombstones would turn a refusal into a rare wrong resumption. To be exact, the controller would have to
+keep the stretches of time that it has skipped, and every mirror to know them.

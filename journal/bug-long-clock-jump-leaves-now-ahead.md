@@ -27,4 +27,4 @@ A tester who had not written the code reviewed the fix, and found three things:
 - A leap that stays used to be followed within 35 s, and the old test required that. It is the same input as the wild clock up to the instant when that is put right, so one clock can't satisfy both, and
   the assertion was turned around. That is the second open script. Not tried: following a leap at once if voters on several machines agree on it.
 - A view that was replaced by one without `now()`, and then back, could go back in time. An earlier definition now counts as reading the time. Its test was seen failing with that undone.
-- After time has been set back, a view that is made again under its old name can get `72000` for `AFTER` its own frontiers, since the dropped one's tombstone covers them. This was not reproduced or changed.
+- After time has been set back, a view that is made again under its old name can get `72000` for `AFTER` its own frontiers, since the dropped one's tombstone covers them. It was [reproduced later](bug-lasting-clock-leap-leaves-now-behind.md), and left so.
