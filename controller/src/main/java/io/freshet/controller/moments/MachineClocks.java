@@ -33,7 +33,7 @@ final class MachineClocks {
         this.env = env;
     }
 
-    /** How far from one time toward another most machines' clocks are. It is empty until they have been read. */
+    /** How far from one time toward another at least half of the machines' clocks are. It is empty until they have been read. */
     OptionalLong bearOut(long fromMicros, long toMicros) {
         long age = latest == null ? Long.MAX_VALUE : localMicros() - latest.startedMicros;
         if (age > PERIOD_MICROS && !isPolling) {
@@ -55,8 +55,9 @@ final class MachineClocks {
         return latest != null && 2 * latest.silentOthers <= latest.others.size();
     }
 
+    /** Of two middle values it is the later in this order, so that it takes a majority to overrule the voters. */
     private static long median(List<Long> values, Comparator<Long> order) {
-        return values.stream().sorted(order).toList().get((values.size() - 1) / 2);
+        return values.stream().sorted(order).toList().get(values.size() / 2);
     }
 
     private long localMicros() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The time that moments are given. A view's time never goes back, and a wild clock looks like one that has been put right. So
- * time keeps the pace of the monotonic clock, and follows a leap of the voters' clocks only as far as most machines' clocks
+ * time keeps the pace of the monotonic clock, and follows a leap of the voters' clocks only as far as half of the machines' clocks
  * bear it out, and only once it has lasted. While no view reads it, it may also be set back.
  */
 public final class MomentClock {
