@@ -11,8 +11,25 @@ import org.junit.jupiter.api.Test;
 
 /** A statement that follows DDL in PostgreSQL goes by the new names. */
 class RenamedNamesTest {
+    private static final String SWAP_SCHEMAS =
+            "ALTER SCHEMA public RENAME TO x; ALTER SCHEMA next RENAME TO public; ALTER SCHEMA x RENAME TO next";
     private static final String SWAP =
             "ALTER TABLE prices RENAME TO x; ALTER TABLE staging RENAME TO prices; ALTER TABLE x RENAME TO staging";
+
+    @Test
+    void aQueryNeverReadsTheSchemaThatUsedToHaveTheName() {
+        try (Following database = Following.start(
+                "deployed",
+                Following.shared(1),
+                "CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (0)",
+                "CREATE SCHEMA next CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO next.prices VALUES (1)")) {
+            database.read("TABLE deployed.prices");
+            for (int turn = 1; turn <= 4; turn++) {
+                database.write(SWAP_SCHEMAS);
+                assertThat(database.read("TABLE deployed.prices")).as("turn " + turn).containsExactly("" + turn % 2);
+            }
+        }
+    }
 
     @Test
     void aQueryOrAViewNeverReadsWhatUsedToHaveTheName() throws SQLException {

@@ -2,6 +2,7 @@ package io.freshet.postgres.server;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -20,7 +21,11 @@ public final class CatalogWatch {
               UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (%2$s)
               UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (%3$s)
+              UNION ALL SELECT xmin FROM pg_namespace WHERE oid = ANY (%4$s)
               UNION ALL SELECT xmin FROM pg_enum WHERE enumtypid = ANY (%3$s)) AS rows(x)""";
+
+    private static final String SCHEMAS = """
+            SELECT relnamespace FROM pg_class WHERE oid = ANY (%s) UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (%s)""";
 
     /** Finds what can wait: new tables, and grants that let one be followed. */
     private static final String CENSUS = """
@@ -84,11 +89,14 @@ public final class CatalogWatch {
                 .filter(Layout.Table::partitioned)
                 .forEach(table -> table.leaves().forEach(leaf -> withOwnColumns.remove(leaf.oid())));
         parents.watch(described.relations());
+        List<Long> schemas = session.all(
+                SCHEMAS.formatted(Session.oids(described.relations()), Session.oids(described.types())),
+                row -> row.getLong(1));
         session.execute((fingerprint.isEmpty() ? "" : "DEALLOCATE fingerprint; ")
                 + FINGERPRINT.formatted(
                         Session.oids(described.relations()),
                         Session.oids(withOwnColumns),
-                        Session.oids(described.types())));
+                        Session.oids(described.types()), Session.oids(schemas)));
         census = takeCensus();
         fingerprint = text("EXECUTE fingerprint; COMMIT");
         return described;
