@@ -127,6 +127,11 @@ public record TableDef(
                 .toList();
     }
 
+    /** See {@link Upstream#original}. */
+    public Upstream.@Nullable Original original() {
+        return upstream == null ? null : upstream.original();
+    }
+
     /** See {@link Upstream#sqlName}. */
     public @Nullable String sqlName() {
         return upstream == null ? null : upstream.sqlName();

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     did not ask that, and their changes to the catalog may be replayed.
  * @param sqlName the original's, with its schema. Earlier releases didn't keep it.
  * @param otherKey the places of the original's primary key, if its rows are known by something else
+ * @param original null if its server did not say, or an earlier release defined it
  */
 public record Upstream(
         long relation,
@@ -35,7 +36,8 @@ public record Upstream(
         @Nullable String encoding,
         @Nullable Boolean guardsWholeRows,
         @Nullable String sqlName,
-        @Nullable List<Integer> otherKey) {
+        @Nullable List<Integer> otherKey,
+        @Nullable Original original) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -49,6 +51,17 @@ public record Upstream(
     public record Heirs(List<Long> relations, List<String> unfollowed, boolean partitioned, long since) {
         public static final Heirs NONE = new Heirs(List.of(), List.of(), false, 0);
     }
+
+    /**
+     * How the server knows a table, whatever it is called. A cluster that is restored from a backup has nothing else to go by.
+     *
+     * @param database the same only for physical copies of one database
+     * @param birth the transaction that made it. A database that is taken back can give its oid to another.
+     * @param numbers those of its visible columns, in their order
+     * @param salt what its source made identities with
+     * @param resyncs its source's count of these
+     */
+    public record Original(String database, long oid, long birth, List<Integer> numbers, long salt, long resyncs) {}
 
     public Upstream {
         columnIds = Set.copyOf(columnIds).size() == columnIds.size() ? List.copyOf(columnIds) : apart(columnIds);
@@ -72,7 +85,7 @@ public record Upstream(
             Heirs heirs,
             @Nullable Collation collation,
             @Nullable String encoding) {
-        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null, null);
+        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null, null, null);
     }
 
     /** The first position at which the table may be read. */
@@ -92,7 +105,8 @@ public record Upstream(
                 encoding,
                 guardsWholeRows,
                 sqlName,
-                otherKey);
+                otherKey,
+                original);
     }
 
     public Upstream with(Heirs others) {
@@ -107,10 +121,11 @@ public record Upstream(
                 encoding,
                 guardsWholeRows,
                 sqlName,
-                otherKey);
+                otherKey,
+                original);
     }
 
-    public Upstream describing(String name, @Nullable List<Integer> key) {
+    public Upstream describing(String name, @Nullable List<Integer> key, @Nullable Original known) {
         return new Upstream(
                 relation,
                 columnIds,
@@ -122,6 +137,7 @@ public record Upstream(
                 encoding,
                 guardsWholeRows,
                 name,
-                key);
+                key,
+                known);
     }
 }

@@ -43,8 +43,8 @@ class FollowedTablesTest {
         assertThat(having(wider.with(new Upstream(1, ids, 0, 0, false, Upstream.Heirs.NONE, null, null)))
                         .isStale(plan))
                 .isTrue();
-        assertThat(having(wider.with(
-                                new Upstream(1, ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null, null)))
+        assertThat(having(wider.with(new Upstream(
+                                1, ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null, null, null)))
                         .isStale(plan))
                 .isFalse();
     }

@@ -26,7 +26,9 @@ class RenamedNamesTest {
             database.read("TABLE deployed.prices");
             for (int turn = 1; turn <= 4; turn++) {
                 database.write(SWAP_SCHEMAS);
-                assertThat(database.read("TABLE deployed.prices")).as("turn " + turn).containsExactly("" + turn % 2);
+                assertThat(database.read("TABLE deployed.prices"))
+                        .as("turn " + turn)
+                        .containsExactly("" + turn % 2);
             }
         }
     }

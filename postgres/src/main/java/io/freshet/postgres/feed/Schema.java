@@ -33,9 +33,12 @@ public final class Schema {
     /** Lower ids are kept for what is built in. */
     private static final long LEAST_ID = 1L << 62;
 
+    /** A table's last definition, and the numbers that the server has for its visible columns. */
+    private record Known(TableDef table, List<Integer> numbers) {}
+
     private final SourceDef source;
     private final TableNames naming;
-    private final Map<Long, Followed> byOid = new HashMap<>();
+    private final Map<Long, Known> byOid = new HashMap<>();
     private final Map<String, TableDef> byName = new HashMap<>();
 
     /** The identities that an earlier release gave to several tables. Each of those goes on as its last copy's id. */
@@ -65,9 +68,39 @@ public final class Schema {
     /** For a server whose oids mean what they did when these were described. Earlier releases made no salt where one was due. */
     static Schema byIdentity(SourceDef source, Ledger known, TableNames naming) {
         Schema schema = new Schema(source, known.definitions(), naming, known.salt());
-        known.tables().forEach(table -> schema.byOid.put(table.published().oid(), table));
+        known.tables()
+                .forEach(table -> schema.byOid.put(
+                        table.published().oid(), new Known(table.table(), numbersOf(table.published()))));
         if (known.formerNames() == null && !known.tables().stream().allMatch(schema::hasOwnIdentities)) {
             schema.salt = newId();
+        }
+        return schema;
+    }
+
+    /** For a log that has no ledger. The catalog's tables say whether this is still the database that they came from. */
+    static Schema byCatalog(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
+        Layout.Birth any =
+                layout.tables().isEmpty() ? null : layout.tables().getFirst().birth();
+        Upstream.Original first = known.isEmpty() ? null : known.getFirst().original();
+        if (any == null
+                || first == null
+                || !first.database().equals(any.database())
+                || first.resyncs() != source.resyncs()) {
+            return byName(source, known, naming, layout);
+        }
+        Schema schema = new Schema(source, known, naming, first.salt());
+        Map<Long, Long> births = layout.tables().stream()
+                .collect(Collectors.toMap(
+                        Layout.Table::oid,
+                        table -> Check.notNull(table.birth(), "the birth").xid()));
+        for (TableDef table : known) {
+            Upstream.Original original = Check.notNull(table.original(), "the original");
+            if (births.getOrDefault(original.oid(), original.birth()) == original.birth()) {
+                schema.byOid.put(original.oid(), new Known(table, original.numbers()));
+            } else {
+                // The table that has its oid now would get its identity too.
+                schema.salt = newId();
+            }
         }
         return schema;
     }
@@ -114,7 +147,7 @@ public final class Schema {
         Map<Long, Followed> tables = new LinkedHashMap<>();
         for (Layout.Table table : layout.tables()) {
             String name = Check.notNull(names.get(table.oid()), "the table's name");
-            Followed known = byOid.get(table.oid());
+            Known known = byOid.get(table.oid());
             TableDef before = lastDefinitionOf(table, name);
             List<Integer> places = table.columns().stream()
                     .map(column -> placeOf(column, known, before))
@@ -129,24 +162,39 @@ public final class Schema {
         }
         return tables.values().stream()
                 .map(table -> withHeirs(table, tables, position))
-                .map(Schema::described)
+                .map(this::described)
                 .toList();
     }
 
-    private static Followed described(Followed table) {
+    private Followed described(Followed table) {
+        Layout.Birth birth = table.published().birth();
         List<String> key = table.published().otherKey();
         return table.with(table.upstream()
                 .describing(
                         table.published().sqlName(),
-                        key == null ? null : placesOf(key, table.table().columns())));
+                        key == null ? null : placesOf(key, table.table().columns()),
+                        birth == null
+                                ? null
+                                : new Upstream.Original(
+                                        birth.database(),
+                                        table.published().oid(),
+                                        birth.xid(),
+                                        numbersOf(table.published()),
+                                        saltInUse(),
+                                        source.resyncs())));
+    }
+
+    private static List<Integer> numbersOf(Layout.Table table) {
+        return table.columns().stream().map(Layout.Column::number).toList();
     }
 
     /** Where the column was in the table's last definition, or -1. */
-    private static int placeOf(Layout.Column column, @Nullable Followed known, @Nullable TableDef before) {
-        Optional<String> name = known == null
-                ? Optional.of(column.name())
-                : known.published().column(column.number()).map(Layout.Column::name);
-        return before == null || name.isEmpty() ? -1 : ColumnDef.indexOf(before.columns(), name.get());
+    private static int placeOf(Layout.Column column, @Nullable Known known, @Nullable TableDef before) {
+        if (known == null) {
+            return before == null ? -1 : ColumnDef.indexOf(before.columns(), column.name());
+        }
+        int index = known.numbers().indexOf(column.number());
+        return index < 0 ? -1 : known.table().visiblePlaces().get(index);
     }
 
     /** The table with its stored rows as they are, or null if they can't be laid out so. */
@@ -228,7 +276,11 @@ public final class Schema {
     }
 
     private long identityOf(long oid) {
-        return identityOf(source, salt == null ? source.resyncs() : salt, oid);
+        return identityOf(source, saltInUse(), oid);
+    }
+
+    private long saltInUse() {
+        return salt == null ? source.resyncs() : salt;
     }
 
     static long identityOf(SourceDef source, long salt, long oid) {
@@ -299,7 +351,7 @@ public final class Schema {
     }
 
     private @Nullable TableDef lastDefinitionOf(Layout.Table table, String name) {
-        Followed known = byOid.get(table.oid());
+        Known known = byOid.get(table.oid());
         return known == null ? byName.get(name) : known.table();
     }
 

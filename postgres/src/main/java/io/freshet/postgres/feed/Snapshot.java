@@ -120,10 +120,11 @@ final class Snapshot {
         Optional<Ledger> last = Ledger.of(log.standing());
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
                 .orElseGet(() -> TableNames.of(catalog, source, layout));
-        Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
-                ? Schema.byIdentity(source, last.get(), naming)
-                : Schema.byName(
-                        source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())), naming, layout);
+        Schema schema = last.isEmpty()
+                ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout)
+                : before != null && before.resyncs() == source.resyncs()
+                        ? Schema.byIdentity(source, last.get(), naming)
+                        : Schema.byName(source, last.get().definitions(), naming, layout);
         List<Followed> tables =
                 schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
                         .map(table -> table.with(table.upstream()

@@ -4,6 +4,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
@@ -63,10 +64,12 @@ record TableNames(List<Claim> claims) {
         Set<String> used = namesInViews(catalog, source.name());
         List<Claim> claims = new ArrayList<>();
         for (TableDef table : known) {
+            Upstream.Original original = table.original();
             Optional.ofNullable(table.sqlName())
                     .or(() -> lost.namesakeOf(table).map(Layout.Table::sqlName))
                     .or(() -> Optional.of(LOST).filter(_ -> used.contains(table.name())))
-                    .ifPresent(sqlName -> claims.add(new Claim(table.name(), sqlName, 0)));
+                    .ifPresent(sqlName ->
+                            claims.add(new Claim(table.name(), sqlName, original == null ? 0 : original.oid())));
         }
         return withNamesInViews(claims, catalog, source.name());
     }

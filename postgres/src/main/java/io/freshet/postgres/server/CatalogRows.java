@@ -45,7 +45,8 @@ record CatalogRows(Session session) {
                    has_table_privilege(c.oid, 'SELECT'), has_schema_privilege(n.oid, 'USAGE'), row_security_active(c.oid),
                    reltablespace,
                    ARRAY(SELECT a.attname::text FROM pg_constraint k JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
-                         WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable ORDER BY attnum)
+                         WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable ORDER BY attnum),
+                   (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1)
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (%s)""";
 
     private static final String COLUMNS = """
@@ -108,6 +109,7 @@ record CatalogRows(Session session) {
     /**
      * @param key the columns of its replica identity's index, or else of its primary key
      * @param primaryKey those of its primary key, if that is checked at once
+     * @param birth the stamp of a system column, which no DDL alters
      */
     record TableRow(
             long oid,
@@ -121,7 +123,8 @@ record CatalogRows(Session session) {
             boolean readable,
             boolean schemaUsable,
             boolean hasPolicies,
-            List<String> primaryKey) {
+            List<String> primaryKey,
+            long birth) {
         String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }
@@ -178,6 +181,16 @@ record CatalogRows(Session session) {
         return found.getFirst();
     }
 
+    /** See {@link Layout.Birth#database}. Every role may ask, unless that has been revoked. */
+    @Nullable
+    String database() throws SQLException {
+        return session.one("SELECT has_function_privilege('pg_control_system()', 'EXECUTE')", row -> row.getBoolean(1))
+                ? session.one(
+                        "SELECT system_identifier || ' ' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
+                        row -> String.valueOf(row.getString(1)))
+                : null;
+    }
+
     List<Node> nodes(Header header) throws SQLException {
         return session.all(
                 NODES.formatted(header.oid(), FIRST_USER_OID),
@@ -215,7 +228,8 @@ record CatalogRows(Session session) {
                         row.getBoolean(11),
                         row.getBoolean(12),
                         row.getBoolean(13),
-                        texts(row, 15)));
+                        texts(row, 15),
+                        row.getLong(16)));
     }
 
     List<ColumnRow> columns(Collection<Long> oids) throws SQLException {

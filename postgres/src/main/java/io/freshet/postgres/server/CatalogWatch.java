@@ -96,7 +96,8 @@ public final class CatalogWatch {
                 + FINGERPRINT.formatted(
                         Session.oids(described.relations()),
                         Session.oids(withOwnColumns),
-                        Session.oids(described.types()), Session.oids(schemas)));
+                        Session.oids(described.types()),
+                        Session.oids(schemas)));
         census = takeCensus();
         fingerprint = text("EXECUTE fingerprint; COMMIT");
         return described;

@@ -28,6 +28,7 @@ final class Description {
 
     private final String name;
     private final Header header;
+    private final @Nullable String database;
     private final Families families;
     private final Types types;
     private final Map<Long, TableRow> rows;
@@ -41,6 +42,7 @@ final class Description {
         CatalogRows catalog = new CatalogRows(session);
         this.name = Session.identifier(publication);
         this.header = catalog.header(publication);
+        this.database = catalog.database();
         this.families = new Families(header, catalog.nodes(header));
         this.types = new Types(session);
         List<Long> oids = families.tables().stream()
@@ -122,7 +124,8 @@ final class Description {
                                 .toList(),
                         types.defaultCollation(),
                         types.encoding(),
-                        otherKeyOf(row, key, followed)));
+                        otherKeyOf(row, key, followed),
+                        database == null ? null : new Layout.Birth(database, row.birth())));
     }
 
     private static @Nullable List<String> otherKeyOf(TableRow table, List<String> key, List<Layout.Column> followed) {

@@ -26,6 +26,7 @@ public record Layout(String stamp, List<Table> tables) {
      * @param collation its database's default, or null for C
      * @param encoding its database's, or null for UTF-8
      * @param otherKey its primary key, if that is published and is not {@code key}
+     * @param birth null if the role may not read the server's identifier
      */
     public record Table(
             long oid,
@@ -42,7 +43,8 @@ public record Layout(String stamp, List<Table> tables) {
             List<Heir> heirs,
             @Nullable Collation collation,
             @Nullable String encoding,
-            @Nullable List<String> otherKey) {
+            @Nullable List<String> otherKey,
+            @Nullable Birth birth) {
         public String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }
@@ -120,6 +122,14 @@ public record Layout(String stamp, List<Table> tables) {
             long toast,
             boolean truncatedLast,
             @Nullable Long tablespace) {}
+
+    /**
+     * With its oid, this tells a table from any other on any server.
+     *
+     * @param database its cluster's system identifier, and its oid there
+     * @param xid the transaction that made the table
+     */
+    public record Birth(String database, long xid) {}
 
     /** A relation under whose name changes come, and the columns that it sends, in its own order. */
     public record Sender(long oid, List<String> fields) {}

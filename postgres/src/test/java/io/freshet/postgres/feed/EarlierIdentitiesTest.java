@@ -27,12 +27,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What becomes of views and grants at the first snapshot after an earlier release's catalog is opened. */
+/** What becomes of views and grants at the first snapshot after a catalog is restored, or an earlier release's is opened. */
 class EarlierIdentitiesTest {
     private static final SourceDef SOURCE = new SourceDef(1, "s", List.of(), "p", 0, 0);
     private static final long EVERYONE = Roles.PUBLIC.id();
@@ -147,7 +148,43 @@ class EarlierIdentitiesTest {
         assertThat(readBy("v")).isEqualTo(read);
     }
 
+    @Test
+    void aRestoredCatalogKnowsItsTablesInTheirOwnDatabase() {
+        restore(born(10, "a", "one", 1), born(11, "b", "one", 2));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.a");
+        run("GRANT SELECT ON s.a, s.b TO PUBLIC");
+
+        restore(born(10, "archived", "one", 1), born(12, "a", "one", 3), born(13, "b", "one", 4));
+        assertThat(readBy("v")).isEqualTo("archived");
+        assertThat(granted()).containsExactly("archived");
+
+        // It has been loaded from a dump.
+        restore(born(12, "archived", "two", 3), born(10, "a", "two", 1));
+        assertThat(readBy("v")).isEqualTo("archived");
+        assertThat(granted()).containsExactly("archived");
+    }
+
+    @Test
+    void aTableWithTheOidOfOneThatARestoreErasedIsAnother() {
+        restore(born(10, "a", "one", 1));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.a");
+        run("GRANT SELECT ON s.a TO PUBLIC");
+
+        restore(born(10, "secrets", "one", 2), born(11, "a", "one", 3));
+        assertThat(readBy("v")).isEqualTo("a");
+        assertThat(granted()).isEmpty();
+    }
+
+    private static Layout.Table born(long oid, String name, String database, long xid) {
+        return published(new Layout.Birth(database, xid), oid, "public", name, "k");
+    }
+
     private static Layout.Table published(long oid, String schema, String name, String... columnNames) {
+        return published(null, oid, schema, name, columnNames);
+    }
+
+    private static Layout.Table published(
+            Layout.@Nullable Birth birth, long oid, String schema, String name, String... columnNames) {
         List<Layout.Column> columns = IntStream.range(0, columnNames.length)
                 .mapToObj(i -> new Layout.Column(columnNames[i], i + 1, SqlType.INT4, 23, "", List.of(), null, null))
                 .toList();
@@ -166,7 +203,8 @@ class EarlierIdentitiesTest {
                 List.of(),
                 null,
                 null,
-                null);
+                null,
+                birth);
     }
 
     /** As release 0.2.0 defined it, with the identity that it gave to an oid. */
@@ -179,7 +217,18 @@ class EarlierIdentitiesTest {
                 table,
                 new TableDef(Schema.newId(), "s", name, columns, List.of())
                         .with(new Upstream(
-                                identityOf(oid), ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null, null)),
+                                identityOf(oid),
+                                ids,
+                                0,
+                                0,
+                                false,
+                                Upstream.Heirs.NONE,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null)),
                 null);
     }
 
@@ -199,7 +248,7 @@ class EarlierIdentitiesTest {
 
     private void restore(Layout.Table... tables) {
         Layout layout = layoutOf(tables);
-        follow(Schema.byName(SOURCE, catalog.tablesOf("s"), TableNames.of(catalog, SOURCE, layout), layout), layout);
+        follow(Schema.byCatalog(SOURCE, catalog.tablesOf("s"), TableNames.of(catalog, SOURCE, layout), layout), layout);
     }
 
     private static Layout layoutOf(Layout.Table... tables) {

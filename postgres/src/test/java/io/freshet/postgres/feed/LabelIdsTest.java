@@ -43,6 +43,7 @@ class LabelIdsTest {
                 List.of(),
                 null,
                 null,
+                null,
                 null);
         TableDef followed =
                 Schema.first(source, new Layout("", List.of(table))).getFirst().table();

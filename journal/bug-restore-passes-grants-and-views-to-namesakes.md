@@ -1,0 +1,25 @@
+# A restore gave grants and views to namesakes
+
+**How it showed.** A tester who had not written the code took a backup, and then renamed and remade tables, a column and two labels in PostgreSQL. After `restore --new-history` a role read two tables that it had never been granted,
+and three views showed other rows with no error.
+
+**Cause.** A backup has no ledger, so the first snapshot matched everything by name, as a `RESYNC` does. So did one after all capture nodes had lost their folders.
+
+**Fix.** The catalog keeps each table's oid, its columns' numbers, and the salt that labels' identities were made with. Oids mean nothing in another database, so it also keeps the server's system identifier and the database's oid.
+If those are the same, everything is matched as a ledger would match it. A database that was loaded from a dump is still matched by name.
+
+A database that is taken back can give an oid to another table. So the transaction that made each table is kept too, from the row of a system column, which no DDL alters.
+
+To go without the system identifier was weighed on paper. A dump that is loaded into a new cluster can give one table another's oid and transaction.
+
+**Test.** The last two cases of `EarlierIdentitiesTest`, both seen failing with the fix's deciding line taken out. The script passes, and it covers columns and labels.
+
+**Cost.** One more stored field for each table, and two more queries for each description.
+
+**Left, by reading.** If a database is taken back to before a column was added, and gains another in its place before Freshet is restored, that passes for a renaming. If `pg_control_system()` has been revoked from the source's role, names are all that there is.
+
+## Backups of earlier releases
+
+**Open** (`old-backup-passes-grants-to-a-namesake`). They have no system identifier. A table's oid can be recognized from its identity, but two tables that have swapped names look just like two that a dump has made in the other order.
+No fix was tried. Two were weighed on paper. To withhold the name when its table is seen under another would leave swaps and columns as they are, and fail views after some dumps. The old cluster's slot would show that the database is the same,
+but it may be gone, and 0.2.0 could give a table an identity that was not its own.
