@@ -27,4 +27,7 @@ More evidence from the catalog was weighed on paper, in PostgreSQL's source. A r
 
 **Test.** A fourth case of the same test, which gave 2 for 3 without the fix. It also truncates twice with a switch of log files in between, which must not be copied.
 
-**Cost.** One short connection and 64 KB of log for each such `TRUNCATE`, and up to a few more if other sessions wrote much meanwhile.
+**Cost.** One short connection for each batch of such `TRUNCATE`s, and up to a few more if other sessions wrote much meanwhile. If the server has no WAL sender to spare, the table is copied.
+
+**A bug of that fix.** A tester who had not written it truncated 600 tables in one transaction, and the whole source stalled (`truncating-many-tables-stalls-the-source`). I had opened a connection for each statement, before the last one's sender had ended,
+and a refused one ended the stream. So did one `TRUNCATE` while a backup used the spare senders. Stretches of log that are close are now read in one go, and a refusal costs only those tables a copy. The test is `theProofOfATruncateHoldsNoOtherTableUp`.

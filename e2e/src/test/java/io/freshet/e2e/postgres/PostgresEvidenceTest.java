@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +61,34 @@ class PostgresEvidenceTest {
         }
     }
 
-    /** A snapshot with no ledger to go by, as after a restore, matches tables and columns by their names. */
+    @Test
+    void theProofOfATruncateHoldsNoOtherTableUp() throws SQLException {
+        String forEach = "DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('%s', 't' || i); END LOOP; END $$";
+        try (PostgresCluster servers = new PostgresCluster("max_wal_senders = 6");
+                Following source = Following.prepare(
+                        "emptied", servers, TABLE, forEach.formatted("CREATE TABLE %I (id int PRIMARY KEY)"))) {
+            run(servers.createSourceOnPrimary("emptied"));
+            source.createView("emptied_v", ALL);
+            source.assertSame("emptied_v", ALL);
+            source.write("INSERT INTO t1 VALUES (1)", forEach.formatted("TRUNCATE %I"));
+            assertThat(source.read("TABLE emptied.t1")).isEmpty();
+            assertThat(source.copies()).isEmpty();
+
+            List<Connection> senders = takeFreeSenders(source);
+            try {
+                source.write("TRUNCATE t1; INSERT INTO t1 VALUES (2); INSERT INTO t VALUES (2, 2)");
+                assertThat(run("SET statement_timeout = '30s'", "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'", "TABLE emptied_v"))
+                        .containsExactly("1|1", "2|2");
+            } finally {
+                for (Connection sender : senders) {
+                    sender.close();
+                }
+            }
+            source.assertSame("emptied.t1", "TABLE t1");
+        }
+    }
+
+    /** The DDL comes between a catalog and the first snapshot, as after a restore. */
     @Test
     void noTwoTablesOrColumnsGetOneIdentity() {
         try (PostgresCluster servers = new PostgresCluster();
@@ -151,6 +182,20 @@ class PostgresEvidenceTest {
                     () -> run("SELECT waiting_for FROM freshet.views WHERE name = 'tenants_v'")
                             .equals(List.of("null")));
             assertThat(source.read("TABLE tenants_v")).containsExactly("acme");
+        }
+    }
+
+    private static List<Connection> takeFreeSenders(Following source) {
+        String url = source.primary.jdbcUrl(source.name)
+                + "&replication=database&preferQueryMode=simple&assumeMinServerVersion=10";
+        List<Connection> taken = new ArrayList<>();
+        try {
+            while (true) {
+                taken.add(DriverManager.getConnection(url));
+            }
+        } catch (SQLException e) {
+            assertThat(e.getMessage()).contains("max_wal_senders");
+            return taken;
         }
     }
 }

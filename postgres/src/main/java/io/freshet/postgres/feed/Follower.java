@@ -57,7 +57,7 @@ final class Follower {
         }
         try (Copies copies = new Copies(bench, server)) {
             TableKeeper keeper =
-                    new TableKeeper(bench, control, copies, continuity, new Truncations(sessions, server, control));
+                    new TableKeeper(bench, control, copies, continuity, new Truncations(sessions, server, control, bench.slot()));
             Standing log = bench.log().standing();
             if (log.misfitTable() != null
                     && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {

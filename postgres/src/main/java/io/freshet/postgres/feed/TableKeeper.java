@@ -145,7 +145,7 @@ final class TableKeeper {
      *
      * @param latest those of its latest batch
      */
-    Map<Long, String> untruncated(List<Outbox.Truncation> latest, long upto) throws SQLException {
+    Map<Long, String> untruncated(List<Outbox.Truncation> latest, long upto) throws SQLException, InterruptedException {
         return truncations.unproven(latest, upto, ledger.tables(), origin.history()).stream()
                 .collect(Collectors.toMap(id -> id, _ -> Evidence.REWRITTEN));
     }

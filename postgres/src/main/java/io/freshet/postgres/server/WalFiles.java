@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -114,19 +115,19 @@ public record WalFiles(Session session, int timeline) {
         return digest.getValue();
     }
 
-    /** Those of these files of one database that the log names between two positions. */
-    public Set<DataFile> named(Set<DataFile> files, long from, long upto) throws SQLException {
+    /** Where the log first names each of these files of one database between two positions, if it does. */
+    public Map<DataFile, Long> firstNamed(Set<DataFile> files, long from, long upto) throws SQLException {
         int database = files.iterator().next().database();
-        Set<DataFile> found = new HashSet<>();
+        Map<DataFile, Long> found = new HashMap<>();
         int[] words = new int[3];
-        read(from, position -> position < upto, (_, next) -> {
+        read(from, position -> position < upto, (position, next) -> {
             for (int i = 0; i < words.length; i++) {
                 int incoming = i + 1 < words.length ? words[i + 1] : next;
                 words[i] = words[i] >>> Byte.SIZE | incoming << (Integer.SIZE - Byte.SIZE);
             }
             if (words[1] == database || words[1] == Integer.reverseBytes(database)) {
                 DataFile file = new DataFile(words[0], words[1], words[2]);
-                Stream.of(file, file.inOtherByteOrder()).filter(files::contains).forEach(found::add);
+                Stream.of(file, file.inOtherByteOrder()).filter(files::contains).forEach(named -> found.putIfAbsent(named, position));
             }
         });
         return found;
