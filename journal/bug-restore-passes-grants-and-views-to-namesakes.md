@@ -12,11 +12,24 @@ A database that is taken back can give an oid to another table. So the transacti
 
 To go without the system identifier was weighed on paper. A dump that is loaded into a new cluster can give one table another's oid and transaction.
 
-**Test.** The last two cases of `EarlierIdentitiesTest`, both seen failing with the fix's deciding line taken out. The script passes, and it covers columns and labels.
+**Test.** Two cases of `EarlierIdentitiesTest`, both seen failing with the fix's deciding line taken out. The script passes, and it covers columns and labels.
 
 **Cost.** One more stored field for each table, and two more queries for each description.
 
-**Left, by reading.** If a database is taken back to before a column was added, and gains another in its place before Freshet is restored, that passes for a renaming. If `pg_control_system()` has been revoked from the source's role, names are all that there is.
+## A database that was taken back
+
+**How it showed.** I had seen by reading that columns' numbers can be reused too, and left it. A tester who had not written the fix showed it before it was merged (`restore-after-a-pitr-gives-a-view-another-column`): migrations ran again in another order,
+and a view of `discount` showed `tax`. Matching by name had been right there. The same tester found that a source's first snapshot now went by oids too, so a grant that was made after a swap opened the old table.
+
+**Fix.** Each table also keeps a witness of its last change: the timeline, the position, and a digest of the log before it. If the server forked earlier, has not come that far, or has other bytes there, columns and labels go by their names.
+A first snapshot has no witness, and goes by names as it did.
+
+**Test.** `aColumnIsKnownByItsNumberUnlessItsDatabaseHasBeenTakenBack` covers the matching, and the script the witness. The tester saw the script fail.
+
+**Cost.** One more short connection for each snapshot.
+
+**Left, by reading.** A server that was put back from a plain copy of its files keeps its timeline. If it has also recycled that part of its log, another column in an erased one's place passes for a renaming.
+If `pg_control_system()` has been revoked from the source's role, names are all that there is.
 
 ## Backups of earlier releases
 

@@ -60,8 +60,25 @@ public record Upstream(
      * @param numbers those of its visible columns, in their order
      * @param salt what its source made identities with
      * @param resyncs its source's count of these
+     * @param witness of its last change; null until the first snapshot
      */
-    public record Original(String database, long oid, long birth, List<Integer> numbers, long salt, long resyncs) {}
+    public record Original(
+            String database,
+            long oid,
+            long birth,
+            List<Integer> numbers,
+            long salt,
+            long resyncs,
+            @Nullable Witness witness) {}
+
+    /**
+     * What a server's log must have, unless it has been taken back to before a definition. Numbers and oids may then mean others.
+     *
+     * @param timeline the number of the one that passed the position, or 0 if that is not known
+     * @param digest of the log just before the position, if it could be read
+     */
+    public record Witness(
+            int timeline, long position, @Nullable Long digest) {}
 
     public Upstream {
         columnIds = Set.copyOf(columnIds).size() == columnIds.size() ? List.copyOf(columnIds) : apart(columnIds);
@@ -123,6 +140,22 @@ public record Upstream(
                 sqlName,
                 otherKey,
                 original);
+    }
+
+    public Upstream witnessed(Witness latest) {
+        return original == null || sqlName == null
+                ? this
+                : describing(
+                        sqlName,
+                        otherKey,
+                        new Original(
+                                original.database(),
+                                original.oid(),
+                                original.birth(),
+                                original.numbers(),
+                                original.salt(),
+                                original.resyncs(),
+                                latest));
     }
 
     public Upstream describing(String name, @Nullable List<Integer> key, @Nullable Original known) {

@@ -77,7 +77,10 @@ class PostgresEvidenceTest {
             List<Connection> senders = takeFreeSenders(source);
             try {
                 source.write("TRUNCATE t1; INSERT INTO t1 VALUES (2); INSERT INTO t VALUES (2, 2)");
-                assertThat(run("SET statement_timeout = '30s'", "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'", "TABLE emptied_v"))
+                assertThat(run(
+                                "SET statement_timeout = '30s'",
+                                "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'",
+                                "TABLE emptied_v"))
                         .containsExactly("1|1", "2|2");
             } finally {
                 for (Connection sender : senders) {

@@ -1,6 +1,8 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Origin;
@@ -11,11 +13,13 @@ import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,13 +98,29 @@ final class Continuity {
     }
 
     /** What a later run of a server must show, to have the DDL that has committed by this position. */
-    Ledger.Alteration alterationBy(long position) {
+    Upstream.Witness witnessBy(long position) {
         Sighting own = bench.servers().within(PATIENCE).from(server).orElse(null);
+        int timeline = own == null ? 0 : own.history().numberAt(position - 1);
         try {
-            return new Ledger.Alteration(position, own == null ? null : logs.digestBefore(own, position));
+            return new Upstream.Witness(timeline, position, own == null ? null : logs.digestBefore(own, position));
         } catch (SQLException e) {
-            return new Ledger.Alteration(position, null);
+            return new Upstream.Witness(timeline, position, null);
         }
+    }
+
+    /** Whether the server is seen to lack the history in which these tables were defined. */
+    boolean isRewound(List<TableDef> tables, Session control) throws SQLException, Stall {
+        Upstream.Witness last = tables.stream()
+                .flatMap(table -> Stream.ofNullable(table.original()))
+                .flatMap(original -> Stream.ofNullable(original.witness()))
+                .max(Comparator.comparingLong(Upstream.Witness::position))
+                .orElse(null);
+        if (last == null) {
+            return false;
+        }
+        Sighting own = own(bench.servers().within(PATIENCE), control);
+        return (last.timeline() != 0 && own.history().numberAt(last.position() - 1) != last.timeline())
+                || !mayHave(own, new Ledger.Alteration(last.position(), last.digest()), false);
     }
 
     /** The origin with all that has been learnt of other runs, now that the stream has come this far. */

@@ -53,11 +53,11 @@ final class Follower {
         if (reason != null) {
             List<Sighting> kin = continuity.requireFor(control);
             LOG.info("Taking a snapshot of source {} from {}, because {}", source.name(), server, reason);
-            new Snapshot(bench, sessions, server).take(control, watch, kin);
+            new Snapshot(bench, sessions, server, continuity).take(control, watch, kin);
         }
         try (Copies copies = new Copies(bench, server)) {
-            TableKeeper keeper =
-                    new TableKeeper(bench, control, copies, continuity, new Truncations(sessions, server, control, bench.slot()));
+            TableKeeper keeper = new TableKeeper(
+                    bench, control, copies, continuity, new Truncations(sessions, server, control, bench.slot()));
             Standing log = bench.log().standing();
             if (log.misfitTable() != null
                     && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {

@@ -2,12 +2,14 @@ package io.freshet.postgres.feed;
 
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,17 @@ record Ledger(
                 formerNames,
                 latest,
                 passedBy(head).orElse(null));
+    }
+
+    /** With this witness on each table that is not one of these. */
+    Ledger witnessed(Upstream.Witness witness, List<TableDef> unchanged) {
+        Set<TableDef> spared = Set.copyOf(unchanged);
+        List<Followed> marked = tables.stream()
+                .map(table -> spared.contains(table.table())
+                        ? table
+                        : table.with(table.upstream().witnessed(witness)))
+                .toList();
+        return new Ledger(revision, stamp, marked, edition, salt, formerNames, altered, alteredBefore);
     }
 
     Ledger remembering(List<TableNames.Claim> names) {

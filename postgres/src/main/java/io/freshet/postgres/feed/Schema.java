@@ -33,8 +33,8 @@ public final class Schema {
     /** Lower ids are kept for what is built in. */
     private static final long LEAST_ID = 1L << 62;
 
-    /** A table's last definition, and the numbers that the server has for its visible columns. */
-    private record Known(TableDef table, List<Integer> numbers) {}
+    /** A table's last definition, and the numbers that the server has for its visible columns, if they can be trusted. */
+    private record Known(TableDef table, @Nullable List<Integer> numbers) {}
 
     private final SourceDef source;
     private final TableNames naming;
@@ -77,18 +77,23 @@ public final class Schema {
         return schema;
     }
 
-    /** For a log that has no ledger. The catalog's tables say whether this is still the database that they came from. */
-    static Schema byCatalog(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
+    /**
+     * For a log that has no ledger. The catalog's tables say whether this is still the database that they came from.
+     *
+     * @param rewound whether it has been taken back since, so that columns and labels can be known only by their names
+     */
+    static Schema byCatalog(SourceDef source, List<TableDef> known, TableNames naming, Layout layout, boolean rewound) {
         Layout.Birth any =
                 layout.tables().isEmpty() ? null : layout.tables().getFirst().birth();
         Upstream.Original first = known.isEmpty() ? null : known.getFirst().original();
         if (any == null
                 || first == null
+                || first.witness() == null
                 || !first.database().equals(any.database())
                 || first.resyncs() != source.resyncs()) {
             return byName(source, known, naming, layout);
         }
-        Schema schema = new Schema(source, known, naming, first.salt());
+        Schema schema = new Schema(source, known, naming, rewound ? newId() : first.salt());
         Map<Long, Long> births = layout.tables().stream()
                 .collect(Collectors.toMap(
                         Layout.Table::oid,
@@ -96,7 +101,7 @@ public final class Schema {
         for (TableDef table : known) {
             Upstream.Original original = Check.notNull(table.original(), "the original");
             if (births.getOrDefault(original.oid(), original.birth()) == original.birth()) {
-                schema.byOid.put(original.oid(), new Known(table, original.numbers()));
+                schema.byOid.put(original.oid(), new Known(table, rewound ? null : original.numbers()));
             } else {
                 // The table that has its oid now would get its identity too.
                 schema.salt = newId();
@@ -168,6 +173,8 @@ public final class Schema {
 
     private Followed described(Followed table) {
         Layout.Birth birth = table.published().birth();
+        Known known = byOid.get(table.published().oid());
+        Upstream.Original last = known == null ? null : known.table().original();
         List<String> key = table.published().otherKey();
         return table.with(table.upstream()
                 .describing(
@@ -181,7 +188,8 @@ public final class Schema {
                                         birth.xid(),
                                         numbersOf(table.published()),
                                         saltInUse(),
-                                        source.resyncs())));
+                                        source.resyncs(),
+                                        last == null ? null : last.witness())));
     }
 
     private static List<Integer> numbersOf(Layout.Table table) {
@@ -190,7 +198,7 @@ public final class Schema {
 
     /** Where the column was in the table's last definition, or -1. */
     private static int placeOf(Layout.Column column, @Nullable Known known, @Nullable TableDef before) {
-        if (known == null) {
+        if (known == null || known.numbers() == null) {
             return before == null ? -1 : ColumnDef.indexOf(before.columns(), column.name());
         }
         int index = known.numbers().indexOf(column.number());

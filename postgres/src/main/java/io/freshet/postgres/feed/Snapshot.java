@@ -34,14 +34,16 @@ final class Snapshot {
     private final LogWriter log;
     private final Sessions sessions;
     private final SourceDef.Server server;
+    private final Continuity continuity;
     private final @Nullable Origin before;
     private final String title;
 
-    Snapshot(Workbench bench, Sessions sessions, SourceDef.Server server) {
+    Snapshot(Workbench bench, Sessions sessions, SourceDef.Server server, Continuity continuity) {
         this.bench = bench;
         this.log = bench.log();
         this.sessions = sessions;
         this.server = server;
+        this.continuity = continuity;
         this.before = log.standing().origin();
         this.title = before == null ? "the first snapshot" : "a new snapshot";
     }
@@ -65,6 +67,8 @@ final class Snapshot {
         }
         boolean renewed =
                 forgetful || (before != null && last.map(Ledger::isSuspect).orElse(true));
+        boolean rewound = last.isEmpty()
+                && continuity.isRewound(catalog.tablesOf(bench.source().name()), control);
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
@@ -76,7 +80,8 @@ final class Snapshot {
             Layout layout = Publication.describeWithin(
                             export.session(), bench.source().publication())
                     .layout();
-            Ledger ledger = ledgerFor(layout, position, catalog, renewed);
+            Ledger ledger = ledgerFor(layout, position, catalog, renewed, rewound)
+                    .witnessed(continuity.witnessBy(position), List.of());
             TableCopier copier = export.prepare(ledger.tables());
             if (!Set.copyOf(watch.refresh(true).tables()).containsAll(layout.tables())) {
                 throw Stall.waiting("the tables were altered as " + title + " began");
@@ -114,14 +119,15 @@ final class Snapshot {
      * Every table that can keep its id does, so that its views go on and take only the difference.
      *
      * @param renewed whether none can, because the difference from the log's rows may not be that from the views'
+     * @param rewound see {@link Schema#byCatalog}
      */
-    private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed) {
+    private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, boolean rewound) {
         SourceDef source = bench.source();
         Optional<Ledger> last = Ledger.of(log.standing());
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
                 .orElseGet(() -> TableNames.of(catalog, source, layout));
         Schema schema = last.isEmpty()
-                ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout)
+                ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout, rewound)
                 : before != null && before.resyncs() == source.resyncs()
                         ? Schema.byIdentity(source, last.get(), naming)
                         : Schema.byName(source, last.get().definitions(), naming, layout);

@@ -3,6 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
@@ -134,7 +135,9 @@ final class TableKeeper {
         List<Followed> tables = schema.follow(layout, position, table -> Optional.ofNullable(kept.get(table.oid())));
         Ledger next = ledger.with(tables).remembering(schema.formerNames(tables));
         if (next.revision() != ledger.revision()) {
-            next = next.after(continuity.alterationBy(position), standing.head());
+            Upstream.Witness witness = continuity.witnessBy(position);
+            next = next.after(new Ledger.Alteration(position, witness.digest()), standing.head())
+                    .witnessed(witness, ledger.definitions());
         }
         Long misfit = standing.misfitTable();
         return record(next, position, misfit != null && doubts.containsKey(misfit));

@@ -144,9 +144,10 @@ final class Truncations {
             long from = Math.max(earliest, claim.record() - far);
             long upto = claim.record() - near;
             if (from < upto) {
-                Stretch joined = !stretches.isEmpty() && from - stretches.getLast().upto() <= BRIDGED_BYTES
-                        ? stretches.removeLast()
-                        : new Stretch(from, upto, new ArrayList<>());
+                Stretch joined =
+                        !stretches.isEmpty() && from - stretches.getLast().upto() <= BRIDGED_BYTES
+                                ? stretches.removeLast()
+                                : new Stretch(from, upto, new ArrayList<>());
                 joined.claims().add(claim);
                 stretches.add(new Stretch(joined.from(), upto, joined.claims()));
             }
@@ -157,7 +158,8 @@ final class Truncations {
     /** Null if the server has no sender to spare, or won't send that. To try again would hold every other table up. */
     private @Nullable Map<WalFiles.DataFile, Long> search(Stretch stretch, History history)
             throws SQLException, InterruptedException {
-        Set<WalFiles.DataFile> files = stretch.claims().stream().map(Claim::file).collect(Collectors.toSet());
+        Set<WalFiles.DataFile> files =
+                stretch.claims().stream().map(Claim::file).collect(Collectors.toSet());
         for (int waits = 0; ; waits++) {
             Session reading = null;
             try {

@@ -64,7 +64,9 @@ public record Slot(String name) {
 
     /** The server keeps its log from here on for the slot. That is nowhere if it has no such slot. */
     public long restartPoint(Session session) throws SQLException {
-        return session.all("SELECT restart_lsn - '0/0' " + row() + " AND restart_lsn IS NOT NULL", row -> row.getLong(1)).stream()
+        return session
+                .all("SELECT restart_lsn - '0/0' " + row() + " AND restart_lsn IS NOT NULL", row -> row.getLong(1))
+                .stream()
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
     }

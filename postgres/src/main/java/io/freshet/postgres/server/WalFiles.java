@@ -127,7 +127,9 @@ public record WalFiles(Session session, int timeline) {
             }
             if (words[1] == database || words[1] == Integer.reverseBytes(database)) {
                 DataFile file = new DataFile(words[0], words[1], words[2]);
-                Stream.of(file, file.inOtherByteOrder()).filter(files::contains).forEach(named -> found.putIfAbsent(named, position));
+                Stream.of(file, file.inOtherByteOrder())
+                        .filter(files::contains)
+                        .forEach(named -> found.putIfAbsent(named, position));
             }
         });
         return found;

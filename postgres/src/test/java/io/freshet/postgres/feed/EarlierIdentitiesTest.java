@@ -175,6 +175,17 @@ class EarlierIdentitiesTest {
         assertThat(granted()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 1"})
+    void aColumnIsKnownByItsNumberUnlessItsDatabaseHasBeenTakenBack(boolean rewound, int place) {
+        Layout.Birth birth = new Layout.Birth("one", 1);
+        restore(published(birth, 10, "public", "t", "discount"));
+        long identity = catalog.table("s", "t").orElseThrow().columnId(0);
+
+        restore(rewound, published(birth, 10, "public", "t", "tax", "discount"));
+        assertThat(catalog.table("s", "t").orElseThrow().columnId(place)).isEqualTo(identity);
+    }
+
     private static Layout.Table born(long oid, String name, String database, long xid) {
         return published(new Layout.Birth(database, xid), oid, "public", name, "k");
     }
@@ -247,8 +258,13 @@ class EarlierIdentitiesTest {
     }
 
     private void restore(Layout.Table... tables) {
+        restore(false, tables);
+    }
+
+    private void restore(boolean rewound, Layout.Table... tables) {
         Layout layout = layoutOf(tables);
-        follow(Schema.byCatalog(SOURCE, catalog.tablesOf("s"), TableNames.of(catalog, SOURCE, layout), layout), layout);
+        TableNames naming = TableNames.of(catalog, SOURCE, layout);
+        follow(Schema.byCatalog(SOURCE, catalog.tablesOf("s"), naming, layout, rewound), layout);
     }
 
     private static Layout layoutOf(Layout.Table... tables) {
@@ -257,7 +273,7 @@ class EarlierIdentitiesTest {
 
     private void follow(Schema schema, Layout layout) {
         List<TableDef> tables = schema.follow(layout, 0, _ -> Optional.empty()).stream()
-                .map(Followed::table)
+                .map(table -> table.table().with(table.upstream().witnessed(new Upstream.Witness(1, 1, null))))
                 .toList();
         List<CatalogChange.Replanned> views = Replanner.replan(catalog.withTables("s", tables), "s", Schema::newId);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, catalog.version(), tables, views));
