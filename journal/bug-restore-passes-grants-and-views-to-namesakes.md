@@ -28,7 +28,10 @@ A first snapshot has no witness, and goes by names as it did.
 
 **Cost.** One more short connection for each snapshot.
 
-**Left, by reading.** A server that was put back from a plain copy of its files keeps its timeline. If it has also recycled that part of its log, another column in an erased one's place passes for a renaming.
+**Open.** A server that was put back from a plain copy of its files keeps its timeline. If it has also recycled that part of its log, another column in an erased one's place passes for a renaming.
+The same tester showed that (`restore-misses-a-rewind-whose-log-is-recycled`). The catalog is then just as after a real renaming, but for transaction ids, which a server that is taken back uses again. To go by names whenever the log is gone
+would bring the first bug back for any backup that is a few checkpoints old.
+
 If `pg_control_system()` has been revoked from the source's role, names are all that there is.
 
 ## Backups of earlier releases
