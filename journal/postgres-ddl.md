@@ -130,6 +130,8 @@ In 28 rounds of 20 sequences, the test waited for a minute after the first DDL (
 
 Another 1,440 had passed just before, from 1,000,000 and 1,010,000, and 700 from 1,100,000 passed at `778c9afa`, after the last fix. The sequences have no row filters and no promotions.
 
+After the decoder's input was reworked and `TRUNCATE` got its proof, 400 from 1,200,000 passed. So did 100 from 1,209,000 and 400 from 1,210,000 with the changes of `5f98acf7`, each on its first run.
+
 ## The default collation
 
 Freshet's default is `C`, and a followed column keeps its own collation. That leaves text that is in no column, such as `doc ->> 'name'`, `status::text` or `upper('München')`. Under `C`, `min(doc ->> 'name')` over one followed
