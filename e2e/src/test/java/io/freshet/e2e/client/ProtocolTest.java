@@ -90,6 +90,9 @@ class ProtocolTest {
                                 "EXECUTE r"),
                         List.of("BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ABORT"),
                         List.of("SELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 2"),
+                        List.of("PREPARE p AS SELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE", "ROLLBACK"),
+                        List.of("BEGIN READ ONLY; CLOSE ALL", "SET TRANSACTION READ WRITE", "ROLLBACK"),
+                        List.of("SET LOCAL my.x = 1", "SET TRANSACTION READ ONLY", "SET LOCAL my.x = 1; SHOW my.x"),
                         List.of(
                                 "SET my.y = 1; DISCARD ALL",
                                 "SET my.y = 2; DECLARE c CURSOR FOR SELECT 1",
@@ -174,6 +177,40 @@ class ProtocolTest {
                                 .run("SELECT current_setting('statement_timeout') = '1min'")
                                 .sync()
                                 .await("ZZ")),
+                script(
+                        "a pipeline is a block from its second statement on",
+                        w -> w.run("SHOW transaction_isolation")
+                                .run("DISCARD ALL")
+                                .sync()
+                                .run("DECLARE c CURSOR FOR SELECT 1")
+                                .run("FETCH c")
+                                .sync()
+                                .run("SET my.x = 1")
+                                .run("DECLARE c CURSOR FOR SELECT 1")
+                                .sync()
+                                .await("ZZZ")),
+                script(
+                        "a query that is only parsed fixes the modes",
+                        w -> w.run("BEGIN")
+                                .parse("s", SELECT)
+                                .run("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+                                .sync()
+                                .run("END")
+                                .sync()
+                                .await("ZZ")),
+                script(
+                        "a failed block binds nothing, and describes no rows",
+                        w -> w.parse("s", SELECT)
+                                .run("BEGIN")
+                                .run(DUPLICATE)
+                                .sync()
+                                .run("")
+                                .sync()
+                                .describe('S', "s")
+                                .sync()
+                                .run("END")
+                                .sync()
+                                .await("ZZZZ")),
                 script("empty", w -> w.run("").sync().sync().await("ZZ")),
                 script(
                         "a batch",

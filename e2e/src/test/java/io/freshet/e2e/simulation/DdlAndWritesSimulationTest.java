@@ -152,6 +152,33 @@ class DdlAndWritesSimulationTest {
         succeed(one, drop);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        CREATE TABLE IF NOT EXISTS a.new (id int PRIMARY KEY)           |                                           |
+        CREATE TABLE IF NOT EXISTS a.new (id int PRIMARY KEY); SELECT 1 |                                           |
+        CREATE OR REPLACE MATERIALIZED VIEW new AS TABLE a.old          |                                           |
+        CREATE INDEX ON seen (x)                                        |                                           |
+        DROP MATERIALIZED VIEW seen CASCADE                             | CREATE MATERIALIZED VIEW new AS TABLE seen |
+        CREATE TABLE a.new (id int PRIMARY KEY)                         |                                           | 42P07
+        """)
+    void ddlThatLosesARaceEndsAsIfItHadComeSecond(String ddl, @Nullable String rival, @Nullable String state) {
+        start(1);
+        succeed(one, "CREATE MATERIALIZED VIEW seen AS TABLE a.old");
+        succeed(two, "BEGIN; " + (rival == null ? ddl : rival));
+        List<SqlClient.Answer> commit = send(two, "COMMIT");
+        assertThat(one.run(ddl).state()).isEqualTo(state);
+        assertThat(await(commit).state()).isNull();
+    }
+
+    @Test
+    void aBlockWhoseTableMayExistConflictsWithItsMaker() {
+        start(1);
+        String create = "CREATE TABLE IF NOT EXISTS a.new (id int PRIMARY KEY)";
+        succeed(one, "BEGIN; " + create);
+        succeed(two, create);
+        assertThat(one.run("COMMIT").state()).isEqualTo("40001");
+    }
+
     @Test
     void ddlWhoseGatewayIsHeldUpBehindItsFenceIsAborted() {
         start(1);

@@ -132,6 +132,7 @@ final class Commands {
     private String setTransaction(Command.SetTransaction set) {
         TransactionModes modes = set.modes();
         if (!set.session()) {
+            warnOutsideBlocks("SET TRANSACTION");
             transactions.current().setModes(modes);
             return "SET";
         }
@@ -146,6 +147,9 @@ final class Commands {
 
     private String set(Command.SetSetting set) {
         String value = set.value();
+        if (set.local()) {
+            warnOutsideBlocks("SET LOCAL");
+        }
         switch (Setting.named(set.name()).orElse(null)) {
             case TRANSACTION_ISOLATION ->
                 transactions
@@ -168,6 +172,12 @@ final class Commands {
             case null, default -> change(set.name(), value, set.local());
         }
         return "SET";
+    }
+
+    private void warnOutsideBlocks(String command) {
+        if (!session.isInAnyBlock()) {
+            session.warn(SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+        }
     }
 
     private String reset(@Nullable String name) {
@@ -264,9 +274,7 @@ final class Commands {
         if (!what.equals("all")) {
             return tag("DISCARD " + what.toUpperCase(Locale.ROOT));
         }
-        if (transactions.inBlock()
-                || session.inScript
-                || !transactions.current().isFresh()) {
+        if (session.isInAnyBlock()) {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }

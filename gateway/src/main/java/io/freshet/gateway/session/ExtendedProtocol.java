@@ -171,12 +171,22 @@ final class ExtendedProtocol {
     private CompletableFuture<Done> describe(Frontend.Describe message) {
         if (message.target() == Frontend.Target.STATEMENT) {
             PreparedStatement statement = session.prepared.get(message.name());
+            List<ColumnDef> columns = describable(statement);
             Backend.parameterDescription(
                     session.output.buffer(), statement.shape().parameters());
-            return describeRows(columns(statement), Formats.TEXT);
+            return describeRows(columns, Formats.TEXT);
         }
         Portal portal = session.portals.get(message.name(), "portal");
-        return describeRows(columns(portal.statement), portal.formats);
+        return describeRows(describable(portal.statement), portal.formats);
+    }
+
+    /** A block that has failed describes only what gives no rows. */
+    private @Nullable List<ColumnDef> describable(PreparedStatement statement) {
+        List<ColumnDef> columns = columns(statement);
+        if (columns != null) {
+            session.transactions.checkNotFailed();
+        }
+        return columns;
     }
 
     private CompletableFuture<Done> describeRows(@Nullable List<ColumnDef> columns, Formats formats) {
@@ -202,7 +212,8 @@ final class ExtendedProtocol {
             return session.transactions
                     .settle(job)
                     .thenCompose(_ -> resumed.beforeFetch(session, job))
-                    .thenCompose(_ -> runner.send(job, resumed, portal.formats, limit, last));
+                    .thenCompose(_ -> runner.send(job, resumed, portal.formats, limit, last))
+                    .thenApply(this::notePipelined);
         }
         CachedStatement statement = portal.statement.statement();
         if (statement == null) {
@@ -219,7 +230,15 @@ final class ExtendedProtocol {
         return start(job, message.portal(), portal, statement, last)
                 .thenCompose(result -> result instanceof Result.Rows rows
                         ? runner.send(job, rows, portal.formats, limit, last)
-                        : runner.complete(job, result, last));
+                        : runner.complete(job, result, last))
+                .thenApply(this::notePipelined);
+    }
+
+    private Done notePipelined(Done done) {
+        if (!session.transactions.isIdle()) {
+            session.transactions.current().notePipelined();
+        }
+        return done;
     }
 
     private CompletableFuture<Done> close(Frontend.Close message) {

@@ -62,6 +62,7 @@ final class Preparer {
             return CompletableFuture.completedFuture(
                     new PreparedStatement(statement, new Shape(declared, null), bytes));
         }
+        session.transactions.current().noteQuery();
         return plan(job, statement).thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
     }
 
@@ -82,8 +83,14 @@ final class Preparer {
     CompletableFuture<PreparedStatement> current(Job job, String name) {
         PreparedStatement prepared = session.prepared.get(name);
         CachedStatement statement = prepared.statement();
-        session.checkRunnable(statement);
-        if (statement == null || !isPlanned(statement) || !prepared.shape().takesAnEnum()) {
+        if (statement == null || !statement.endsFailure()) {
+            session.transactions.checkNotFailed();
+        }
+        if (statement == null || !isPlanned(statement)) {
+            return CompletableFuture.completedFuture(prepared);
+        }
+        session.transactions.current().noteQuery();
+        if (!prepared.shape().takesAnEnum()) {
             return CompletableFuture.completedFuture(prepared);
         }
         return plan(job, statement)

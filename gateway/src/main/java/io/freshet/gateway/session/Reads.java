@@ -247,7 +247,7 @@ final class Reads {
     CompletableFuture<Result> declare(Job job, CachedStatement text, Bound.DeclareCursor cursor, Execution execution) {
         Transaction transaction = session.transactions.current();
         boolean hold = cursor.withHold() || (cursor.rows() instanceof Bound.Subscribe && !transaction.isExplicit());
-        if (!hold && transaction.isSingleStatement() && !session.inScript) {
+        if (!hold && !session.isInAnyBlock()) {
             throw new SqlException(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
         }

@@ -158,6 +158,11 @@ final class Session {
         }
     }
 
+    /** Whether other statements share the running one's transaction, as PostgreSQL sees it. */
+    boolean isInAnyBlock() {
+        return transactions.inBlock() || inScript || transactions.current().isPipelined();
+    }
+
     void notice(String message) {
         if (settings.wantsNotices()) {
             SqlError notice = new SqlError(SqlState.SUCCESSFUL_COMPLETION, message);

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.transaction.Definitions;
+import io.freshet.gateway.transaction.LostRaces;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -72,11 +73,13 @@ final class SourceChanges {
 
     private CompletableFuture<Catalog> commit(Job job, PostgresSources.Outcome outcome) {
         outcome.notices().forEach(session::notice);
+        LostRaces races = session.transactions.current().races();
         return session.presence
                 .pass(
                         job,
                         () -> Definitions.changeCatalog(session.cluster, job, outcome.changes(), null)
                                 .thenApply(_ -> Done.DONE))
+                .exceptionallyCompose(refusal -> CompletableFuture.failedFuture(races.explain(refusal)))
                 .thenApply(_ -> {
                     job.markCommitted();
                     return session.cluster.catalog();

@@ -52,6 +52,9 @@ final class StatementRunner {
     CompletableFuture<Result> start(Job job, Invocation invocation) {
         CachedStatement statement = invocation.statement();
         session.checkRunnable(statement);
+        if (statement.countsAsQuery()) {
+            session.transactions.current().noteQuery();
+        }
         if (statement.syntax() instanceof Command.Execute execute) {
             return preparer.resolve(job, invocation, execute, (text, types) -> selectRow(job, text, types))
                     .thenCompose(inner -> start(job, inner));
@@ -67,7 +70,12 @@ final class StatementRunner {
             return session.transactions.withoutConflict(
                     job,
                     () -> job.await(session.cluster.controller().refreshCatalog())
-                            .thenCompose(_ -> run.get()));
+                            .thenCompose(_ -> {
+                                if (statement.adaptsToTheCatalog()) {
+                                    session.transactions.current().races().noteAdaptingStatement();
+                                }
+                                return run.get();
+                            }));
         }
         return session.transactions
                 .makeRoom(job)

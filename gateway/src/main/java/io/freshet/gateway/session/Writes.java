@@ -80,7 +80,6 @@ final class Writes {
     }
 
     CompletableFuture<Result> modifyEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
-
         session.rerun.noteWrite();
         Write write = modify.write();
         SourceWork source = session.transactions.current().write(write.table(), command(write));
@@ -117,6 +116,7 @@ final class Writes {
     Result define(Bound.Define define) {
         Transaction transaction = session.transactions.current();
         transaction.checkWritable(define.tag());
+        session.rerun.noteWrite();
         for (CatalogChange change : define.changes()) {
             if (change instanceof CatalogChange.CreateView create) {
                 // A view that workers couldn't compile would never fill, so it is refused now.

@@ -29,6 +29,7 @@ public final class Definitions {
     private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
     private final Cluster cluster;
+    private final LostRaces races;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final AlteredTables altered;
     private final ReplacedViews replaced;
@@ -44,8 +45,9 @@ public final class Definitions {
     /** The same, with the views that the transaction replaces as they will be. */
     private Catalog visible;
 
-    Definitions(Cluster cluster) {
+    Definitions(Cluster cluster, LostRaces races) {
         this.cluster = cluster;
+        this.races = races;
         this.altered = new AlteredTables(cluster);
         this.base = cluster.catalog();
         this.overlaid = base;
@@ -56,7 +58,11 @@ public final class Definitions {
     Catalog catalog() {
         Catalog latest = cluster.catalog();
         if (latest.version() != base.version()) {
-            overlaid = latest.apply(tentatively(changes));
+            try {
+                overlaid = latest.apply(tentatively(changes));
+            } catch (SqlException e) {
+                throw races.explain(e);
+            }
             visible = replaced.preview(overlaid);
             base = latest;
         }
@@ -176,7 +182,7 @@ public final class Definitions {
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : altered.discard(job, filled))
-                        .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
+                        .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(races.explain(failure))))
                 .thenCompose(changed -> altered.announce(job, changed, filled))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(

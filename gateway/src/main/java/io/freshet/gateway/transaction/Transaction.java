@@ -48,6 +48,8 @@ public final class Transaction implements ReadScope {
     private String isolation;
     private int statements;
     private boolean endsAfterStatement;
+    private boolean queried;
+    private boolean pipelined;
     private boolean wroteExistingTable;
     private @Nullable TransactionId id;
     private Standing standing = ABORTED;
@@ -58,6 +60,7 @@ public final class Transaction implements ReadScope {
     private final List<List<CatalogChange>> defined = new ArrayList<>(0);
 
     final Savepoints savepoints = new Savepoints();
+    private final LostRaces races = new LostRaces();
 
     Transaction(Cluster cluster, User user, Settings settings, Output output) {
         this.cluster = cluster;
@@ -101,7 +104,7 @@ public final class Transaction implements ReadScope {
     public void setModes(TransactionModes modes) {
         String level = modes.isolation() == null ? isolation : modes.isolation();
         boolean frozen = modes.readOnly() == null ? readOnly : modes.readOnly();
-        if ((statements > 0 || !savepoints.isEmpty()) && (!level.equals(isolation) || (readOnly && !frozen))) {
+        if ((queried || !savepoints.isEmpty()) && (!level.equals(isolation) || (readOnly && !frozen))) {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "a transaction's modes must be set before any query or savepoint");
         }
@@ -119,14 +122,34 @@ public final class Transaction implements ReadScope {
         settings.record(Setting.TRANSACTION_READ_ONLY, readOnly ? "on" : "off");
     }
 
+    /** Notes what PostgreSQL counts as a query, after which most modes can't change. */
+    public void noteQuery() {
+        queried = true;
+    }
+
+    /** Notes that an Execute message has been run in it. */
+    public void notePipelined() {
+        pipelined = true;
+    }
+
+    /** Whether an earlier statement of a pipeline has left it open, which makes it a block for the later ones. */
+    public boolean isPipelined() {
+        return pipelined;
+    }
+
+    public LostRaces races() {
+        return races;
+    }
+
     /** Counts a statement, which is {@code last} if the end of the query or a Sync is known to follow it. */
     public void startStatement(boolean last) {
         statements++;
+        queried = true;
         endsAfterStatement = last && !explicit;
     }
 
     /** Whether nothing has happened in it but for settings, so that another could take its place unnoticed. */
-    public boolean isFresh() {
+    boolean isFresh() {
         return statements == 0 && savepoints.isEmpty();
     }
 
@@ -183,7 +206,7 @@ public final class Transaction implements ReadScope {
             throw mixed();
         }
         if (definitions == null) {
-            definitions = new Definitions(cluster);
+            definitions = new Definitions(cluster, races);
         }
         // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);
