@@ -40,7 +40,7 @@ public interface Transaction {
     /** About the memory that it holds in order to be run again, after a conflict, a failover or a partial rollback. */
     long historyBytes();
 
-    /** Gives that up from the next answer on, as a transaction does by itself once it is big. */
+    /** Moves that to disk from the next answer on, as a transaction does by itself once it is big. If there is no room it is lost. */
     void forgetHistory();
 
     /** Where the transaction stands, for {@link #rollBackTo}. Every call so far must have been answered. */
@@ -50,7 +50,7 @@ public interface Transaction {
      * Undoes the operations after a mark, and any failure among them. Unanswered calls are dropped. What those
      * operations were told is still checked at the commit, since the caller may have acted on it.
      *
-     * @return false if that can't be done, because the transaction has ended or has grown too big to be run again
+     * @return false if that can't be done, because the transaction has ended or its history has left memory
      */
     boolean rollBackTo(long mark);
 
@@ -61,7 +61,7 @@ public interface Transaction {
      */
     boolean abandon();
 
-    /** False once it has forgotten its history, which a rollback needs. */
+    /** False once its history has left memory. */
     boolean canRollBack();
 
     /** Whether {@link #forgetHistory} would free its memory at once, and not only after the next answer. */

@@ -14,6 +14,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No statement may take more of a voter's memory, log or disk than it has. */
 class BigStatementsTest {
@@ -184,6 +186,51 @@ class BigStatementsTest {
         assertThat(count(source.commit("UPDATE s.t SET body = repeat(md5(id::text), 1250)")))
                 .as("once there is room")
                 .isEqualTo(1000);
+    }
+
+    @Test
+    void theCheckpointAfterSuchARefusalDoesNotFillTheDisks() {
+        SimulatedSource source =
+                withRows(1000, 1, "storage.memory_bytes", 8 << 20, "consensus.disk_reserve_bytes", 16 << 20);
+        for (String voter : VOTERS) {
+            SimDisk disk = source.sim.node(voter).disk();
+            disk.setCapacity(disk.usedBytes() + (32 << 20));
+        }
+        source.commit("UPDATE s.t SET body = repeat(md5(id::text), 1250)");
+        source.sim.runFor(ofSeconds(70));
+
+        assertThat(VOTERS).allMatch(voter -> source.sim.node(voter).isRunning());
+        assertThat(state(source.commit("UPDATE s.t SET n = 1"))).isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1000000000, ok", "true, 1000000000, ok", "false, 0, 40001"})
+    void aTransactionThatIsTooBigForMemoryOutlastsFailoversAndRivalsIfItsWriterHasADisk(
+            boolean hasRival, long freeBytes, String state) {
+        SimulatedSource source = withRows(1, 1);
+        source.sim.node("client").disk().setCapacity(freeBytes);
+        Transaction transaction = source.writer.begin();
+        source.execute(transaction, "UPDATE s.t SET n = n + 1 WHERE id = 0");
+        long mark = transaction.mark();
+        source.execute(transaction, "DELETE FROM s.t");
+        transaction.rollBackTo(mark);
+        transaction.forgetHistory();
+        for (int id = 1; id <= 12; id++) {
+            source.execute(transaction, "INSERT INTO s.t VALUES (" + id + ", 0, '" + "x".repeat(900_000) + "')");
+            if (hasRival) {
+                source.startCommit("UPDATE s.t SET n = n + 1 WHERE id = 0");
+                source.sim.runFor(ofMillis(20));
+            } else if (id % 6 == 0) {
+                source.sim.node(source.primary()).restart();
+            }
+        }
+        assertThat(transaction.historyBytes()).isLessThan(100_000);
+
+        assertThat(state(source.commit(transaction))).isEqualTo(state);
+        source.sim.runFor(ofSeconds(1));
+        assertThat(count(source.commit("SELECT * FROM s.t WHERE id > 0"))).isEqualTo(freeBytes == 0 ? 0 : 12);
+        assertThat(source.select("SELECT * FROM s.t WHERE id = 0"))
+                .containsExactly("0," + (freeBytes == 0 ? 0 : hasRival ? 13 : 1) + ",x");
     }
 
     @Test

@@ -119,7 +119,7 @@ final class CopyInput {
             if (loader.emptyRows() > 0) {
                 session.notice("empty rows skipped: " + loader.emptyRows());
             }
-            source.queue(
+            source.queue().add(
                     List.of(new Operation.Load(table, last)),
                     _ -> Backend.commandComplete(session.output.buffer(), "COPY " + rows));
             return false;

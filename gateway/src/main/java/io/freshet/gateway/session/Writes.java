@@ -52,14 +52,14 @@ final class Writes {
             operations.add(new Operation.Change(write, parameters, bindings.nowMicros()));
         }
         if (modify.returned().isEmpty()) {
-            source.queue(
+            source.queue().add(
                     operations,
                     effects -> Backend.commandComplete(session.output.buffer(), tag(first, count(effects))));
             return CompletableFuture.completedFuture(QUEUED);
         }
         // The rows must be at hand before they are sent, so this write can't wait for those that follow it.
         List<Effect> effects = new ArrayList<>();
-        source.queue(operations, effects::addAll);
+        source.queue().add(operations, effects::addAll);
         CompletableFuture<?> sent =
                 transaction.isSingleStatement() ? session.transactions.commit(job) : session.transactions.settle(job);
         return sent.thenApply(_ -> {

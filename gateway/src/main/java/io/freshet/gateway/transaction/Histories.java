@@ -5,7 +5,7 @@ import io.freshet.runtime.Env;
 import io.freshet.source.Transaction;
 import java.util.Collection;
 
-/** The memory of the statements that one transaction keeps, to run them again. They go when the gateway needs the room. */
+/** The memory of the statements that one transaction keeps, to run them again. They go to disk when the gateway needs the room. */
 final class Histories {
     private final Collection<Transaction> parts;
     private final RevocableClaim memory;

@@ -27,16 +27,28 @@ record Scans(Job job, String source, List<Operation> reads) {
             if (!maySplitHelp(failure)) {
                 return CompletableFuture.failedFuture(failure);
             }
-            SourceWork own = work.another();
-            own.insist(PATIENCE);
-            return Futures.andFinally(singly(own), own::abandon);
+            return singlyAlone(work);
+        });
+    }
+
+    /** Insisting ends with a primary, so after a failover the reads may have to start again. */
+    private CompletableFuture<List<List<RowBatch>>> singlyAlone(SourceWork work) {
+        SourceWork own = work.another();
+        own.insist(PATIENCE);
+        List<List<RowBatch>> rows = new ArrayList<>();
+        return Futures.andFinally(singly(own, rows), own::abandon).exceptionallyCompose(failure -> {
+            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            job.memory().add(-byteSize(rows));
+            return singlyAlone(work);
         });
     }
 
     /** Reads as part of an open transaction. */
     CompletableFuture<List<List<RowBatch>>> within(SourceWork work) {
         if (reads.size() == 1 || !work.canRollBack()) {
-            return singly(work);
+            return singly(work, new ArrayList<>());
         }
         Map<String, Long> before = work.mark();
         return work.execute(job, source, reads).thenApply(this::held).exceptionallyCompose(failure -> {
@@ -44,7 +56,7 @@ record Scans(Job job, String source, List<Operation> reads) {
                 return CompletableFuture.failedFuture(failure);
             }
             work.rollBackTo(before);
-            return singly(work);
+            return singly(work, new ArrayList<>());
         });
     }
 
@@ -52,8 +64,7 @@ record Scans(Job job, String source, List<Operation> reads) {
         return reads.size() > 1 && Futures.hasState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED);
     }
 
-    private CompletableFuture<List<List<RowBatch>>> singly(SourceWork work) {
-        List<List<RowBatch>> rows = new ArrayList<>();
+    private CompletableFuture<List<List<RowBatch>>> singly(SourceWork work, List<List<RowBatch>> rows) {
         return Futures.repeat(() -> work.execute(job, source, List.of(reads.get(rows.size())))
                         .thenApply(effects -> rows.addAll(held(effects)) && rows.size() < reads.size()))
                 .thenApply(_ -> rows);
@@ -61,7 +72,11 @@ record Scans(Job job, String source, List<Operation> reads) {
 
     private List<List<RowBatch>> held(List<Effect> effects) {
         List<List<RowBatch>> rows = effects.stream().map(Effect::rows).toList();
-        job.memory().add(rows.stream().mapToLong(Rows::byteSize).sum());
+        job.memory().add(byteSize(rows));
         return rows;
+    }
+
+    private static long byteSize(List<List<RowBatch>> rows) {
+        return rows.stream().mapToLong(Rows::byteSize).sum();
     }
 }

@@ -2,7 +2,6 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Check;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -16,7 +15,6 @@ import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.TransactionResult.Effect;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,15 +22,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction does at the sources' primaries: writes to one of them, and reads of any. */
 public final class SourceWork {
-    private static final int MAX_QUEUED_OPERATIONS = 1024;
-    private static final int MAX_QUEUED_BYTES = 1 << 20;
-
     private final Cluster cluster;
     private final Output output;
     private final Map<String, io.freshet.source.Transaction> open = new TreeMap<>();
@@ -46,28 +40,19 @@ public final class SourceWork {
 
     private @Nullable ReplicaReads replicaReads;
 
-    private List<Operation> queued = new ArrayList<>();
-    private List<Reply> replies = new ArrayList<>();
-    private long queuedBytes;
+    private final WriteQueue queue;
     private final Histories histories;
 
     /** The rows that the writes answered so far have changed. */
     private long changedRows;
 
-    private @Nullable SqlError statementFailure;
     private final Refusals refusals;
     private Duration patience = Duration.ZERO;
-
-    /**
-     * The answer to one statement's operations, which belongs at {@code offset} in the output.
-     *
-     * @param undoLater undoes what the session has done since, as far as the next statement
-     */
-    private record Reply(int offset, int operations, Consumer<List<Effect>> writer, List<Runnable> undoLater) {}
 
     SourceWork(Cluster cluster, Output output) {
         this.cluster = cluster;
         this.output = output;
+        this.queue = new WriteQueue(output);
         this.histories = new Histories(cluster.env(), open.values());
         this.refusals = new Refusals(cluster);
     }
@@ -113,44 +98,18 @@ public final class SourceWork {
         return target == null && open.isEmpty();
     }
 
-    /**
-     * Queues one statement's operations.
-     *
-     * @param reply writes the statement's answer to the output, once its effects are known
-     */
-    public void queue(List<Operation> operations, Consumer<List<Effect>> reply) {
-        queued.addAll(operations);
-        replies.add(new Reply(output.size(), operations.size(), reply, new ArrayList<>(0)));
-        for (Operation operation : operations) {
-            queuedBytes += operation.byteSize();
-        }
-    }
-
-    /** Keeps what to run if a statement that is queued now fails, so that what follows it should have been skipped. */
-    void ifSkipped(Runnable undo) {
-        if (hasQueued()) {
-            replies.getLast().undoLater.add(undo);
-        }
-    }
-
-    boolean hasQueued() {
-        return !replies.isEmpty();
-    }
-
-    /** Whether the queue should be sent before it grows any more. */
-    boolean isFull() {
-        return hasQueued()
-                && (queued.size() >= MAX_QUEUED_OPERATIONS
-                        || queuedBytes + output.size() - replies.getFirst().offset > MAX_QUEUED_BYTES);
+    /** The writes that wait to be sent to the target. */
+    public WriteQueue queue() {
+        return queue;
     }
 
     /** Sends what is queued, and writes its replies. If a statement fails, the output after it is dropped. */
     CompletableFuture<Done> settle(Job job) {
-        if (!hasQueued()) {
+        if (!queue.hasQueued()) {
             return Futures.done();
         }
-        return call(job, written(), queued, false).thenApply(result -> {
-            deliver(result, false);
+        return call(job, written(), queue.operations(), false).thenApply(result -> {
+            queue.deliver(result, false);
             return Done.DONE;
         });
     }
@@ -161,7 +120,7 @@ public final class SourceWork {
     }
 
     CompletableFuture<List<Effect>> execute(Job job, String source, List<Operation> operations) {
-        Check.that(!hasQueued(), "operations would overtake queued writes");
+        Check.that(!queue.hasQueued(), "operations would overtake queued writes");
         return call(job, source, operations, false).thenApply(SourceWork::effects);
     }
 
@@ -229,7 +188,7 @@ public final class SourceWork {
             transaction(target).identify(id);
         }
         Pace pace = cluster.pace(target);
-        long expected = changedRows + queued.size();
+        long expected = changedRows + queue.operations().size();
         long wait = pace.book(cluster.env().nanoTime(), expected);
         return (wait == 0 ? Futures.done() : job.sleep(Duration.ofNanos(wait)))
                 .thenCompose(_ -> commitNow(job, implicit))
@@ -242,23 +201,11 @@ public final class SourceWork {
 
     private CompletableFuture<Long> commitNow(Job job, boolean implicit) {
         long start = cluster.env().nanoTime();
-        return call(job, written(), queued, true).thenApply(result -> {
-            deliver(result, implicit);
+        return call(job, written(), queue.operations(), true).thenApply(result -> {
+            queue.deliver(result, implicit);
             cluster.meters().commits().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
             return ((TransactionResult.Done) result).position();
         });
-    }
-
-    /** Whether the last failure was a queued statement's, so that a COMMIT behind it counts as never run. */
-    boolean statementFailed() {
-        return statementFailure != null;
-    }
-
-    /** Throws a queued statement's error again, if there has been one. */
-    void checkStatements() {
-        if (statementFailure != null) {
-            throw statementFailure.toException();
-        }
     }
 
     /** Where each source's part stands. Nothing may be queued or under way. */
@@ -283,7 +230,7 @@ public final class SourceWork {
     }
 
     void rollBackTo(Map<String, Long> marks) {
-        statementFailure = null;
+        queue.forgetFailure();
         open.forEach((source, transaction) -> {
             if (!transaction.rollBackTo(marks.getOrDefault(source, 0L))) {
                 throw new SqlException(
@@ -359,43 +306,5 @@ public final class SourceWork {
             case TransactionResult.Done done -> done.effects();
             case TransactionResult.Failed failed -> throw failed.error().toException();
         };
-    }
-
-    private void deliver(TransactionResult result, boolean lastReplyMeansCommitted) {
-        int operations = queued.size();
-        List<Reply> due = replies;
-        queued = new ArrayList<>(0);
-        replies = new ArrayList<>(0);
-        queuedBytes = 0;
-        switch (result) {
-            case TransactionResult.Done done -> splice(due, done.effects());
-            case TransactionResult.Failed(List<Effect> effects, SqlError error) -> {
-                statementFailure = effects.size() < operations && error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN
-                        ? error
-                        : null;
-                int shown = Math.min(effects.size(), Math.max(0, operations - (lastReplyMeansCommitted ? 1 : 0)));
-                int answered = splice(due, effects.subList(0, shown));
-                due.subList(answered, due.size())
-                        .reversed()
-                        .forEach(reply -> reply.undoLater.reversed().forEach(Runnable::run));
-                throw error.toException();
-            }
-        }
-    }
-
-    /** Puts each reply before the output that followed its statement, as far as there are effects for them, and says how far that was. */
-    private int splice(List<Reply> due, List<Effect> effects) {
-        byte[][] following = new byte[due.size()][];
-        for (int i = due.size() - 1; i >= 0; i--) {
-            following[i] = output.cut(due.get(i).offset);
-        }
-        int i = 0;
-        for (int from = 0; i < due.size() && from + due.get(i).operations <= effects.size(); i++) {
-            int to = from + due.get(i).operations;
-            due.get(i).writer.accept(effects.subList(from, to));
-            output.write(following[i]);
-            from = to;
-        }
-        return i;
     }
 }

@@ -117,20 +117,20 @@ public final class Transactions {
     }
 
     public boolean hasQueuedWrites() {
-        return current != null && current.sources().hasQueued();
+        return current != null && current.sources().queue().hasQueued();
     }
 
     /** Keeps what undoes a message's effect, should a write that is queued before it fail. */
     public void ifSkipped(Runnable undo) {
         if (current != null) {
-            current.sources().ifSkipped(undo);
+            current.sources().queue().ifSkipped(undo);
         }
     }
 
     /** Throws again if a queued write has failed, so that running a later statement once more can't hide that. */
     public void checkQueuedWrites() {
         if (current != null) {
-            current.sources().checkStatements();
+            current.sources().queue().checkStatements();
         }
     }
 
@@ -141,7 +141,7 @@ public final class Transactions {
 
     /** Like {@link #settle}, but only if the queue is too long to take more. */
     public CompletableFuture<Done> makeRoom(Job job) {
-        return current != null && current.sources().isFull() ? settle(job) : Futures.done();
+        return current != null && current.sources().queue().isFull() ? settle(job) : Futures.done();
     }
 
     /** Ends a query or a Sync: a block settles its writes, and an implicit transaction commits. */
@@ -158,7 +158,7 @@ public final class Transactions {
                         ? guard.pass(job, () -> committing.commit(job))
                         : committing.commit(job))
                 .whenComplete((_, failure) -> {
-                    if (failure == null || !committing.sources().statementFailed()) {
+                    if (failure == null || !committing.sources().queue().statementFailed()) {
                         end(failure == null);
                     }
                 });

@@ -8,26 +8,33 @@ import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One request of a transaction. */
 final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol.Reply> {
-    final long firstStep;
-    final List<Recorded> steps;
+    /** How many of the transaction's steps have run, once these have. */
+    final long endStep;
+
     final WriterProtocol.Then then;
 
+    private final long firstStep;
+    private final Supplier<List<WriterProtocol.Step>> steps;
     private final RemoteTransaction transaction;
     private final PrimaryWriter writer;
     private final List<WriterProtocol.Rows> earlyRows = new ArrayList<>(0);
 
+    /** @param steps encodes them for the session that is open then */
     Exchange(
             RemoteTransaction transaction,
             PrimaryWriter writer,
             long firstStep,
-            List<Recorded> steps,
+            int count,
+            Supplier<List<WriterProtocol.Step>> steps,
             WriterProtocol.Then then) {
         this.transaction = transaction;
         this.writer = writer;
         this.firstStep = firstStep;
+        this.endStep = firstStep + count;
         this.steps = steps;
         this.then = then;
     }
@@ -39,12 +46,10 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
 
     @Override
     protected WriterProtocol.Request message(Stamp stamp) {
-        List<WriterProtocol.Step> encoded = new ArrayList<>(steps.size());
+        List<WriterProtocol.Step> encoded = List.of();
         if (stamp.attempt() != Stamp.Attempt.INQUIRY) {
             earlyRows.clear();
-            for (int i = 0; i < steps.size(); i++) {
-                encoded.add(writer.slots().encode(steps.get(i), i == 0 ? null : steps.get(i - 1)));
-            }
+            encoded = steps.get();
         }
         return new WriterProtocol.Run(
                 stamp,

@@ -42,7 +42,7 @@ public final class PrimaryWriter implements SourceWriter {
 
     @Override
     public Transaction begin() {
-        return new RemoteTransaction(this);
+        return new RemoteTransaction(this, new History(env));
     }
 
     @Override
@@ -58,10 +58,6 @@ public final class PrimaryWriter implements SourceWriter {
     @Override
     public void close() {
         primary.close();
-    }
-
-    StatementSlots slots() {
-        return slots;
     }
 
     /** A commit frees only the receipts below the oldest open request, which one long statement can be for hours. */
@@ -87,7 +83,15 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     Exchange send(RemoteTransaction transaction, long firstStep, List<Recorded> steps, WriterProtocol.Then then) {
-        Exchange exchange = new Exchange(transaction, this, firstStep, steps, then);
+        return send(new Exchange(transaction, this, firstStep, steps.size(), () -> slots.encode(steps), then));
+    }
+
+    /** Sends steps that have been answered before, and that more will follow. */
+    Exchange sendAgain(RemoteTransaction transaction, long firstStep, List<WriterProtocol.Step> steps) {
+        return send(new Exchange(transaction, this, firstStep, steps.size(), () -> steps, WriterProtocol.Then.KEEP));
+    }
+
+    private Exchange send(Exchange exchange) {
         primary.send(exchange);
         return exchange;
     }

@@ -2,6 +2,7 @@ package io.freshet.source.client;
 
 import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,17 @@ record Recorded(
                 ? previous.statementBytes
                 : operation.statementBytes();
         return new Recorded(operation, bytes, digest, undo);
+    }
+
+    /** Adds a step to a list, and returns the bytes that it adds. */
+    static long append(List<Recorded> steps, Recorded step) {
+        long bytes = step.bytesAfter(last(steps));
+        steps.add(step);
+        return bytes;
+    }
+
+    static @Nullable Recorded last(List<Recorded> steps) {
+        return steps.isEmpty() ? null : steps.getLast();
     }
 
     /** This step, with more rolled-back stretches starting and ending at it. */

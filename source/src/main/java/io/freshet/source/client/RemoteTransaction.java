@@ -23,13 +23,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteTransaction implements Transaction {
     private static final int MAX_SHORT_STEPS = 8;
-    private static final long MAX_SHORT_BYTES = 32 << 10;
+    private static final long MAX_SHORT_BYTES = History.LEAST_BYTES;
     private static final long REQUEST_BYTES = 4 << 20;
     private static final long MAX_CALL_BYTES = 128 << 20;
-    /** A transaction that outgrows this forgets its past, and can't be run again. */
-    private static final long MAX_HISTORY_BYTES = 32 << 20;
     /** A history that takes several requests can be spoiled between them, every time. */
     private static final int MAX_RERUNS = 5;
+
+    /** A history on disk takes long to send, so its transaction insists once it has had to send it twice. */
+    private static final long STRUGGLING_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final SqlError HISTORY_DAMAGED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE, "the transaction had to be run again, and the gateway's disk had lost it");
 
     /** Cardinality violations, bad data and broken constraints: the errors that depend on what the tables hold. */
     private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22", "23");
@@ -39,15 +43,11 @@ final class RemoteTransaction implements Transaction {
     private final PrimaryWriter writer;
 
     private final Deque<Call> calls = new ArrayDeque<>(2);
-    /** The answered operations, after the first {@link #forgottenSteps}. */
-    private final List<Recorded> history = new ArrayList<>(0);
+    private final History history;
 
     /** What the primary knows it by. That changes with a rollback, so that no request from before can touch the new workspace. */
     private long number;
 
-    private long historyBytes;
-    private long maxHistoryBytes = MAX_HISTORY_BYTES;
-    private long forgottenSteps;
     /** How many operations the primary's workspace holds. */
     private long keptSteps;
 
@@ -55,13 +55,15 @@ final class RemoteTransaction implements Transaction {
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
+    private int rerunsFromDisk;
     private long patienceNanos;
     private boolean hasWrites;
     private boolean committed;
     private boolean abandoned;
     private @Nullable SqlError failure;
 
-    RemoteTransaction(PrimaryWriter writer) {
+    RemoteTransaction(PrimaryWriter writer, History history) {
+        this.history = history;
         this.writer = writer;
         this.number = writer.newNumber();
     }
@@ -86,7 +88,7 @@ final class RemoteTransaction implements Transaction {
     }
 
     long patienceNanos() {
-        return patienceNanos;
+        return rerunsFromDisk < 2 ? patienceNanos : Math.max(patienceNanos, STRUGGLING_PATIENCE_NANOS);
     }
 
     @Override
@@ -121,7 +123,7 @@ final class RemoteTransaction implements Transaction {
     public boolean abandon() {
         if (!abandoned) {
             abandoned = true;
-            history.clear();
+            history.close();
             dropWork();
         }
         return !committed;
@@ -129,14 +131,14 @@ final class RemoteTransaction implements Transaction {
 
     @Override
     public long historyBytes() {
-        return forgottenSteps > 0 ? 0 : historyBytes;
+        return history.heapBytes();
     }
 
     @Override
     public void forgetHistory() {
-        maxHistoryBytes = MAX_SHORT_BYTES;
+        history.keepLittle();
         if (keptSteps == mark()) {
-            forgetIfTooLong();
+            history.spillIfTooLong();
         }
     }
 
@@ -147,12 +149,12 @@ final class RemoteTransaction implements Transaction {
 
     @Override
     public long mark() {
-        return forgottenSteps + history.size();
+        return history.size();
     }
 
     @Override
     public boolean canRollBack() {
-        return forgottenSteps == 0;
+        return history.spilledSteps() == 0;
     }
 
     @Override
@@ -170,10 +172,7 @@ final class RemoteTransaction implements Transaction {
         number = writer.newNumber();
         failure = null;
         reruns = 0;
-        if (mark < history.size()) {
-            history.set((int) mark, history.get((int) mark).within(1, 0));
-            history.add(history.removeLast().within(0, 1));
-        }
+        history.undoFrom(mark);
         return !committed;
     }
 
@@ -194,8 +193,11 @@ final class RemoteTransaction implements Transaction {
     /** The request ran. The effects are those of the calls that it carried. */
     void onDone(Exchange exchange, List<TransactionResult.Effect> effects, long position, boolean kept) {
         inFlight = null;
-        keptSteps = kept ? exchange.firstStep + exchange.steps.size() : 0;
+        keptSteps = kept ? exchange.endStep : 0;
         committed = position != TransactionResult.NO_POSITION;
+        if (exchange.then == WriterProtocol.Then.COMMIT) {
+            history.closeSpool();
+        }
         if (callsInFlight > 0) {
             reruns = 0;
         }
@@ -223,6 +225,7 @@ final class RemoteTransaction implements Transaction {
         failure = error;
         committed = error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
         rememberFailure(effects, error);
+        history.closeSpool();
         List<Call> failed = List.copyOf(calls);
         calls.clear();
         int used = 0;
@@ -253,7 +256,7 @@ final class RemoteTransaction implements Transaction {
 
     /** Nothing ran, because the primary no longer has the workspace. */
     void onLost(SqlError reason) {
-        if (forgottenSteps > 0 || ++reruns > MAX_RERUNS) {
+        if (!history.isWhole() || (canRollBack() ? ++reruns : ++rerunsFromDisk) > MAX_RERUNS) {
             onFailed(List.of(), reason);
         } else {
             inFlight = null;
@@ -281,8 +284,21 @@ final class RemoteTransaction implements Transaction {
                 && calls.getFirst().commits()
                 && calls.getFirst().operations().isEmpty()) {
             endReadOnly(calls.removeFirst());
+        } else if (keptSteps < history.spilledSteps()) {
+            sendSpilled();
         } else {
             sendSteps();
+        }
+    }
+
+    private void sendSpilled() {
+        List<WriterProtocol.Step> steps = history.readSpilled(keptSteps, REQUEST_BYTES);
+        if (steps == null) {
+            dropWorkspace();
+            failLater(HISTORY_DAMAGED);
+        } else {
+            callsInFlight = 0;
+            inFlight = writer.sendAgain(this, keptSteps, steps);
         }
     }
 
@@ -298,9 +314,8 @@ final class RemoteTransaction implements Transaction {
     private void sendSteps() {
         List<Recorded> steps = new ArrayList<>(2);
         long bytes = 0;
-        int next = (int) (keptSteps - forgottenSteps);
-        for (; next < history.size() && bytes < REQUEST_BYTES; next++) {
-            bytes += append(steps, history.get(next));
+        for (long next = keptSteps; next < history.size() && bytes < REQUEST_BYTES; next++) {
+            bytes += Recorded.append(steps, history.get(next));
         }
         callsInFlight = 0;
         boolean commits = false;
@@ -309,7 +324,7 @@ final class RemoteTransaction implements Transaction {
                 break;
             }
             for (Operation operation : call.operations()) {
-                bytes += append(steps, Recorded.of(operation, last(steps), null, null));
+                bytes += Recorded.append(steps, Recorded.of(operation, Recorded.last(steps), null, null));
             }
             callsInFlight++;
             commits = call.commits();
@@ -335,39 +350,17 @@ final class RemoteTransaction implements Transaction {
                 .toList();
         remember(sent, effects);
         if (effects.size() < sent.size()
-                && forgottenSteps == 0
+                && canRollBack()
                 && DATA_ERROR_CLASSES.contains(error.state().code().substring(0, 2))) {
-            remember(sent.get(effects.size()), WriterProtocol.digest(error), new WriterProtocol.Undo(0, true, 0));
+            history.add(sent.get(effects.size()), WriterProtocol.digest(error), new WriterProtocol.Undo(0, true, 0));
         }
-    }
-
-    private void remember(Operation operation, long digest, WriterProtocol.@Nullable Undo undo) {
-        historyBytes += append(history, Recorded.of(operation, last(history), digest, undo));
-    }
-
-    /** Returns the bytes that the step adds. */
-    private static long append(List<Recorded> steps, Recorded step) {
-        long bytes = step.bytesAfter(last(steps));
-        steps.add(step);
-        return bytes;
-    }
-
-    private static @Nullable Recorded last(List<Recorded> steps) {
-        return steps.isEmpty() ? null : steps.getLast();
     }
 
     private void remember(List<Operation> operations, List<TransactionResult.Effect> effects) {
         for (int i = 0; i < effects.size(); i++) {
-            remember(operations.get(i), WriterProtocol.digest(effects.get(i)), null);
+            history.add(operations.get(i), WriterProtocol.digest(effects.get(i)), null);
         }
-        forgetIfTooLong();
-    }
-
-    private void forgetIfTooLong() {
-        if (forgottenSteps > 0 || historyBytes > maxHistoryBytes) {
-            forgottenSteps += history.size();
-            history.clear();
-        }
+        history.spillIfTooLong();
     }
 
     private void failLater(SqlError error) {

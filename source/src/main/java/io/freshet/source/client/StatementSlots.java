@@ -3,7 +3,9 @@ package io.freshet.source.client;
 import io.freshet.core.row.RowBatch;
 import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Knows which statements the primary has in this session, so that each is sent and compiled once. */
@@ -24,8 +26,21 @@ final class StatementSlots {
         bytes = 0;
     }
 
-    /** The step for the next message of the session, in which it follows {@code previous}. */
-    WriterProtocol.Step encode(Recorded step, @Nullable Recorded previous) {
+    /** The steps for the next message of the session. */
+    List<WriterProtocol.Step> encode(List<Recorded> steps) {
+        List<WriterProtocol.Step> encoded = new ArrayList<>(steps.size());
+        for (int i = 0; i < steps.size(); i++) {
+            encoded.add(encode(steps.get(i), i == 0 ? null : steps.get(i - 1)));
+        }
+        return encoded;
+    }
+
+    /** The step for a message of any session, in which it follows {@code previous}. */
+    static WriterProtocol.Step withoutSlot(Recorded step, @Nullable Recorded previous) {
+        return step(WriterProtocol.NO_SLOT, step.repeats(previous) ? null : templateOf(step.operation()), step);
+    }
+
+    private WriterProtocol.Step encode(Recorded step, @Nullable Recorded previous) {
         if (step.repeats(previous)) {
             return step(WriterProtocol.NO_SLOT, null, step);
         }
