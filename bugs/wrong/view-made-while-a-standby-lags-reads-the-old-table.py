@@ -8,7 +8,6 @@ Expected: CREATE waits, or fails, or the view reads the table that was called pr
 Got: CREATE succeeds at once. The view shows the table that is now called staging, at every later frontier, while its own query gives the other.
 Cause: gateway/session/FollowedNames.java, reach(): `covers(wanted.restrict(moment.frontier().sources()))` is true for a moment that lacks
   the source, so checkNewViews compares the names with a catalog from before the commit, and the view then "follows the renaming".
-Repeated: 3 of 3, at f5b19908. CREATE took about 1 s.
 Control, in this script: the same with no lag is right.
 """
 

@@ -59,7 +59,7 @@ class RenamedNamesTest {
     }
 
     @Test
-    void aViewWaitsForAStandbyThatIsBehindOnlyIfItsNamesHaveChanged() throws Exception {
+    void aViewOrAGrantWaitsForAStandbyThatIsBehindOnlyIfItsNamesHaveChanged() throws Exception {
         try (PostgresCluster servers = new PostgresCluster();
                 Following database = Following.start(
                         "belated",
@@ -74,6 +74,9 @@ class RenamedNamesTest {
             database.write(SWAP);
             Following.rows(freshet, "CREATE MATERIALIZED VIEW belated_other AS TABLE belated.other");
             assertThatThrownBy(() -> Following.rows(freshet, "SET statement_timeout = '3s'", create))
+                    .hasMessageContaining("statement timeout");
+            assertThatThrownBy(() ->
+                            Following.rows(freshet, "CREATE ROLE belated", "GRANT SELECT ON belated.prices TO belated"))
                     .hasMessageContaining("statement timeout");
 
             servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");

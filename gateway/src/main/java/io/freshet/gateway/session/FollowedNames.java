@@ -9,12 +9,14 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.RoleChange;
 import io.freshet.postgres.PostgresSources;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.sql.bound.Bound;
@@ -55,8 +57,8 @@ final class FollowedNames {
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
-    /** A new view reads its tables for good. This fails with 42P01, to be planned again, if their names have changed by now. */
-    CompletableFuture<Done> checkNewViews(Job job, Bound.Define define) {
+    /** A new view or a grant keeps its tables for good. This fails with 42P01, to be planned again, if their names have changed by now. */
+    CompletableFuture<Done> checkTables(Job job, Bound.Define define, Catalog bound) {
         // Before its first moment a source is being copied, which a definition doesn't wait for.
         List<String> sources = followedSources().stream()
                 .filter(source -> session.cluster.controller().heads().has(source)
@@ -64,12 +66,13 @@ final class FollowedNames {
                 .toList();
         List<TableDef> tables = define.changes().stream()
                 .flatMap(change -> switch (change) {
-                    case CatalogChange.CreateView create -> Stream.of(create.view());
-                    case CatalogChange.ReplaceView replace -> Stream.of(replace.view());
-                    default -> Stream.<ViewDef>empty();
+                    case CatalogChange.CreateView create -> tablesOf(create.view());
+                    case CatalogChange.ReplaceView replace -> tablesOf(replace.view());
+                    case CatalogChange.ChangeRole(RoleChange.SetPrivileges grant) ->
+                        grant.relations().stream().flatMap(relation -> bound.tableOfRelation(relation).stream());
+                    default -> Stream.<TableDef>empty();
                 })
-                .flatMap(view -> view.plan().find(Plan.TableScan.class).stream())
-                .map(Plan.TableScan::table)
+                .distinct()
                 .filter(table -> sources.contains(table.source()))
                 .toList();
         if (tables.isEmpty()) {
@@ -88,11 +91,15 @@ final class FollowedNames {
                             throw new SqlException(
                                     SqlState.UNDEFINED_TABLE,
                                     "table " + table.qualifiedName()
-                                            + " was altered in PostgreSQL as the view was made");
+                                            + " was altered in PostgreSQL as the statement ran");
                         }
                     }
                     return Done.DONE;
                 });
+    }
+
+    private static Stream<TableDef> tablesOf(ViewDef view) {
+        return view.plan().find(Plan.TableScan.class).stream().map(Plan.TableScan::table);
     }
 
     /** A source that is behind is waited for only if the session asks for that, or its primary has other names for these tables. */
