@@ -74,7 +74,9 @@ final class Witness {
 
     void noteDrops(Catalog before, Catalog after) {
         for (ViewDef view : before.views()) {
-            if (after.viewOfRelation(view.relation()).isEmpty()) {
+            if (after.viewOfRelation(view.relation())
+                    .filter(present -> present.id() == view.id() || present.since() != null)
+                    .isEmpty()) {
                 lastDropVersion = after.version();
                 droppedViews.addLast(new DroppedView(view.name(), view.sources()));
                 if (view.since() != null) {

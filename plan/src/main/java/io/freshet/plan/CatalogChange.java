@@ -35,6 +35,10 @@ public sealed interface CatalogChange {
     @Tag(40)
     record RequireNoSuccessor(long id, String schema, String name) implements CatalogChange {}
 
+    /** Fails unless the view's name still stands for the definition with this id. */
+    @Tag(41)
+    record RequireDefinition(long id, String name) implements CatalogChange {}
+
     @Tag(6)
     record DropTable(long id) implements CatalogChange {}
 

@@ -37,6 +37,11 @@ final class CatalogEdit {
                     });
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
                 case CatalogChange.RequireNoSuccessor dropped -> require(dropped);
+                case CatalogChange.RequireDefinition(long id, String name) -> {
+                    if (next.views.withId(id) == null) {
+                        throw changedMeanwhile("materialized view " + name);
+                    }
+                }
                 case CatalogChange.PassFence fence -> pass(fence);
                 case CatalogChange.FollowTables follow ->
                     followed(follow.source()).ifPresent(source -> follow(source, follow));

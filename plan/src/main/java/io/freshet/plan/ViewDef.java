@@ -123,7 +123,12 @@ public record ViewDef(
 
     /** This definition without its past, for a new history, whose moments start again. */
     public ViewDef afresh() {
-        return withPlan(id, plan, sources);
+        return afresh(id);
+    }
+
+    /** The same, as another incarnation. */
+    public ViewDef afresh(long newId) {
+        return withPlan(newId, plan, sources);
     }
 
     /** What the names in its query mean. */

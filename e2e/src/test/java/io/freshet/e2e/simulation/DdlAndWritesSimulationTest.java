@@ -170,6 +170,38 @@ class DdlAndWritesSimulationTest {
         assertThat(await(commit).state()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"DROP MATERIALIZED VIEW below", "DROP TABLE a.old CASCADE", "ALTER TABLE a.old DROP x CASCADE"})
+    void aTransactionMayDropWhatOnlyTheDefinitionThatItReplacesReads(String drop) {
+        start(1);
+        succeed(one, """
+                CREATE MATERIALIZED VIEW below AS SELECT x FROM a.old; CREATE MATERIALIZED VIEW other AS SELECT 0 AS n;
+                CREATE MATERIALIZED VIEW middle AS SELECT x FROM below; CREATE INDEX by_x ON middle (x);
+                CREATE MATERIALIZED VIEW above AS SELECT x + 1 FROM middle;
+                CREATE TABLE a.new (x int PRIMARY KEY); INSERT INTO a.new VALUES (7)""");
+        String frontier = succeed(two, "TABLE above; SHOW freshet.frontier");
+        String migration = "BEGIN; CREATE OR REPLACE MATERIALIZED VIEW other AS SELECT x AS n FROM middle;"
+                + " CREATE OR REPLACE MATERIALIZED VIEW middle AS SELECT x FROM a.new; " + drop;
+
+        succeed(one, migration);
+        succeed(two, "CREATE OR REPLACE MATERIALIZED VIEW above AS SELECT x + 2 FROM middle");
+        assertThat(one.run("COMMIT").state()).isEqualTo("40001");
+        assertThat(succeed(two, "TABLE above")).isEqualTo("2");
+
+        succeed(two, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE above; FETCH 2 FROM c");
+        assertThat(succeed(one, migration + "; TABLE above; COMMIT")).isEqualTo("9");
+        assertThat(IntStream.range(0, 20).mapToObj(_ -> two.run("FETCH 1 FROM c").state()))
+                .containsAnyOf("42P01", "72000");
+        assertThat(succeed(two, "ROLLBACK; TABLE above")).isEqualTo("9");
+        assertThat(succeed(two, "TABLE other")).isEqualTo("7");
+        assertThat(two.run("TABLE below").state()).isEqualTo("42P01");
+        assertThat(two.run("DECLARE d CURSOR FOR SUBSCRIBE above AFTER '" + frontier + "'; FETCH 1 FROM d")
+                        .state())
+                .isEqualTo("72000");
+        succeed(two, "DROP INDEX by_x");
+    }
+
     @Test
     void aBlockWhoseTableMayExistConflictsWithItsMaker() {
         start(1);

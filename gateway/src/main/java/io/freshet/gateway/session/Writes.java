@@ -125,7 +125,7 @@ final class Writes {
                 Dataflow.check(replace.view());
             }
         }
-        transaction.define(define.changes());
+        transaction.define(define.changes()).forEach(session::notice);
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
     }

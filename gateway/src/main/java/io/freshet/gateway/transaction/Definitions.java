@@ -78,9 +78,39 @@ public final class Definitions {
                 .toList();
     }
 
-    void add(List<CatalogChange> more) {
+    /** Adds a statement's changes, and returns what its client should be told of them. */
+    List<String> add(List<CatalogChange> more) {
         Catalog before = catalog();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
+        List<CatalogChange> remaking = needsOldDefinitionsGone(more) ? replaced.remaking(overlaid) : List.of();
+        if (!remaking.isEmpty()) {
+            apply(remaking);
+        }
+        apply(more);
+        return remaking.stream()
+                .flatMap(change -> change instanceof CatalogChange.CreateView(ViewDef view)
+                        ? Stream.of("materialized view " + view.name()
+                                + " is dropped and made again, since an old definition can't run on until the switch")
+                        : Stream.empty())
+                .toList();
+    }
+
+    /** The changes suit the replaced views' new definitions, but may drop something that the old ones read. */
+    private boolean needsOldDefinitionsGone(List<CatalogChange> more) {
+        if (replaced.isEmpty()) {
+            return false;
+        }
+        try {
+            var _ = overlaid.apply(tentatively(more));
+            return false;
+        } catch (SqlException e) {
+            return e.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST
+                    && more.stream().noneMatch(CatalogChange.ReplaceView.class::isInstance);
+        }
+    }
+
+    private void apply(List<CatalogChange> more) {
+        Catalog before = visible;
         overlaid = overlaid.apply(tentatively(more));
         more.forEach(change -> guardOf(change, before).ifPresent(changes::add));
         changes.addAll(more);

@@ -8,16 +8,20 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The views that a transaction replaces. Its commit is answered when they have switched, or have failed to. */
@@ -38,12 +42,43 @@ final class ReplacedViews {
         requests.put(request.relation(), request);
     }
 
+    boolean isEmpty() {
+        return requests.isEmpty();
+    }
+
     void remove(long relation) {
         requests.remove(relation);
     }
 
     Catalog preview(Catalog catalog) {
         return requests.isEmpty() ? catalog : catalog.preview(requests.values());
+    }
+
+    /**
+     * The changes that drop the replaced views, with their dependents, and make them again as they would be after the switch. Grants
+     * and indexes stay, as the relations do.
+     */
+    List<CatalogChange> remaking(Catalog catalog) {
+        List<ViewDef> next = preview(catalog).views().stream()
+                .filter(view -> catalog.viewOfRelation(view.relation()).orElseThrow().id() != view.id())
+                .toList();
+        Set<Long> relations = next.stream().map(ViewDef::relation).collect(Collectors.toSet());
+        List<CatalogChange> changes = new ArrayList<>();
+        List<ViewDef> present = catalog.views().stream()
+                .filter(view -> relations.contains(view.relation()))
+                .toList();
+        present.forEach(view -> changes.add(new CatalogChange.RequireDefinition(view.id(), view.name())));
+        // Stating the present definition gives a request up, so that what it reads can be dropped.
+        present.stream()
+                .filter(view -> requests.containsKey(view.relation()))
+                .forEach(view -> changes.add(new CatalogChange.ReplaceView(withNewId(view))));
+        present.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
+        next.forEach(view -> changes.add(new CatalogChange.CreateView(withNewId(view))));
+        return changes;
+    }
+
+    private ViewDef withNewId(ViewDef view) {
+        return view.afresh(Statements.newId(cluster.env().random()));
     }
 
     /**

@@ -198,9 +198,10 @@ public final class Transaction implements ReadScope {
         return sources;
     }
 
-    public void define(List<CatalogChange> changes) {
+    /** Adds a statement's changes, and returns notices about them. */
+    public List<String> define(List<CatalogChange> changes) {
         if (changes.isEmpty()) {
-            return;
+            return List.of();
         }
         if (wroteExistingTable) {
             throw mixed();
@@ -210,7 +211,7 @@ public final class Transaction implements ReadScope {
         }
         // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);
-        definitions.add(changes);
+        return definitions.add(changes);
     }
 
     /** The catalog and a source can't commit as one. Rows of a new table are safe: without the table nobody sees them. */
