@@ -8,4 +8,4 @@
 
 **Rejected.** Keeping only those of the cluster's catalog would plan every insert of a migration again.
 
-**Test.** `KeptPlansTest`. **Cost.** None.
+**Test.** `KeptPlansTest`, seen failing when no plan is let go. **Cost.** None.

@@ -1,16 +1,20 @@
-# Corners of transactions differ from PostgreSQL (open)
+# Corners of transactions differed from PostgreSQL
 
-Script: `sql/corners-of-transactions-differ`, which has the first two. Found by a tester who had not written the code, in about 2,500 random scripts that ran on both.
+Script: `sql/corners-of-transactions-differ`, which has the first two. Found by a tester who had not written the code, in about 2,500 random scripts that ran on both. No stored row differed.
 
-**How they show.**
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Replacing a view so that it no longer reads another, and dropping that other in the same transaction, gave `2BP01`, even with `CASCADE`. | The old definition runs until the switch, which comes after the commit. | Such a transaction drops the replaced views and their dependents, and makes them again under the same relations. A new change in the catalog's log makes it conflict if one was replaced meanwhile. |
+| `PREPARE ...; BEGIN ISOLATION LEVEL SERIALIZABLE` succeeded. | Only statements that ran counted as queries. | Whatever PostgreSQL takes a snapshot for counts, a Parse or a Bind too. |
+| In a pipeline, `DISCARD ALL` after `SHOW` succeeded, and `DECLARE` was accepted first and refused later. | Each guessed in its own way whether it was in a block. | A pipeline is one from its second statement on. `SET LOCAL` and `SET TRANSACTION` warn outside one. |
+| An empty statement in a failed block succeeded. | Bind let it through. | `25P02`, also for a Describe of rows. |
+| Of two racing `CREATE TABLE IF NOT EXISTS`, one got `42P07`. | The catalog's refusal went to the client as it was. | For DDL that adapts to the catalog it is a conflict. A lone statement, or a string with its commit, is run again. |
 
-- Replacing a view so that it no longer reads another, and dropping that other with `CASCADE` in the same transaction, gives `2BP01`.
-- `PREPARE ...; BEGIN ISOLATION LEVEL SERIALIZABLE` succeeds, where PostgreSQL gives `25001`.
-- In a pipeline, `DISCARD ALL` after `SHOW` succeeds (`25001` there). `DECLARE` outside a block succeeds first and gives `25P01` later, and PostgreSQL does the opposite.
-- An empty extended statement in a failed block succeeds (`25P02` there).
-- Of two racing `CREATE TABLE IF NOT EXISTS`, one can get `42P07`.
-- `COMMIT AND CHAIN` after a failed `BEGIN READ ONLY` stays read-only.
+`COMMIT AND CHAIN` after a failed `BEGIN READ ONLY` stays read-only, where PostgreSQL 18 forgets the mode. That [follows PostgreSQL's manual](bug-chain-forgets-modes.md), and stays.
 
-No stored row differed.
+**Rejected.** Dropping in a second commit, after the switch, would leave half a transaction if the gateway died. Keeping the dropped input until the switch would need tables that are gone and still read, and a replacement that can't be given up.
 
-**Tried.** Nothing yet.
+**Tests.** Six cases of `ProtocolTest`, and in `DdlAndWritesSimulationTest`: `ddlThatLosesARaceEndsAsIfItHadComeSecond`, `aBlockWhoseTableMayExistConflictsWithItsMaker` and `aTransactionMayDropWhatOnlyTheDefinitionThatItReplacesReads`.
+All were seen failing without their fixes. Of 3,455 new random scripts of both protocols, only one kind still differed: a Bind of `EXECUTE` of a missing statement fails at the Bind, and in PostgreSQL at the Execute.
+
+**Cost.** A view that is made again can't be read until it has filled, and its subscribers start over. A notice says so.

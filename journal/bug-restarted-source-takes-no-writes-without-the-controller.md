@@ -15,7 +15,7 @@ A moment may still name commits that no replica received. So from then on the re
 Making each moment wait for a replica would put them in the path of every refresh.
 
 **Tests.** In `ForgettingSimulationTest`: `writesGoOnThoughMostVotersRestartWhileTheControllerIsAway`, seen failing without the fix; `aReplicaThatHasRestartedIsNoWitnessThoughTheOtherLags`;
-`noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad`.
+`noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad`, seen failing when the replicas are fed.
 
 **Cost.** `freshet.changes` lacks the new commits until the controller is back. Two old disks that lack only commits which no replica received now look like any restart while the controller is away. Before, that was so only if no moment held them.
 No client can tell those two cases apart until the controller returns. The source then stops, and putting its folders back loses what it took meanwhile.

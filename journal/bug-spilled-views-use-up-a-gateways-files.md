@@ -9,6 +9,6 @@
 
 **Rejected.** Deleting the keys of an index that is no longer listed: one that a reader still holds would lose its rows. Packs are written once, so a big index would be written whole at each spill.
 
-**Test.** `ViewContentsTest.manySpilledViewsShareFewFilesAndLeaveThemWhenMostHaveGone`, and the script.
+**Test.** `ViewContentsTest.manySpilledViewsShareFewFilesAndLeaveThemWhenMostHaveGone`, seen failing when each view gets files of its own, and the script.
 
 **Cost.** Four bytes in each key on a gateway's disk, and up to four times the room for what is shared.

@@ -28,4 +28,9 @@ If that has nothing to show twice running, the read fails with `54000` and the l
 **Cost.** The release gave such a view's last rows, and this gives an error. A read of a view that stops in its first fill fails too, where it waited. A parked view's reads can get the error if its shard takes over half a second to open.
 Each read is entered in a map while it waits. `controller/watch` has a new field in its unreleased version 3.
 
-**Left**, by reading. A read that asks for a later frontier than a stopped view shows still waits, as in a transaction. So does a read after an upgrade if only the view's new plan passes a limit, and its old one doesn't.
+## A read of a later frontier
+
+The developer found by reading that a read in a transaction, or with `min_frontier`, still waited for as long as the view was stopped. It now fails in the same way. `aReadThatNeedsALaterFrontierOfOneThatIsShownFails` was seen failing without that,
+and replaces a test that expected the wait.
+
+**Left**, by reading. A read still waits after an upgrade if only the view's new plan passes a limit, and its old one doesn't.
