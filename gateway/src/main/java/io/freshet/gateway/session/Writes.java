@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.Dataflow;
@@ -17,6 +18,7 @@ import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
@@ -113,7 +115,8 @@ final class Writes {
         });
     }
 
-    Result define(Bound.Define define) {
+    /** @param bound the catalog that it was planned with, which may have changed meanwhile */
+    Result define(Bound.Define define, Catalog bound) {
         Transaction transaction = session.transactions.current();
         transaction.checkWritable(define.tag());
         session.rerun.noteWrite();
@@ -125,7 +128,13 @@ final class Writes {
                 Dataflow.check(replace.view());
             }
         }
-        transaction.define(define.changes()).forEach(session::notice);
+        try {
+            transaction.define(define.changes()).forEach(session::notice);
+        } catch (SqlException e) {
+            throw transaction.catalog().version() == bound.version()
+                    ? e
+                    : transaction.races().explain(e);
+        }
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
     }
