@@ -14,7 +14,7 @@ A moment may still name commits that no replica received. So from then on the re
 **Rejected.** Skipping to fresh positions would leave a gap after a fault that lost nothing. One witness is not enough, since it may be the replica that lagged. A replica's disk is no witness: it may be as old as the voters'.
 Making each moment wait for a replica would put them in the path of every refresh.
 
-**Tests.** In `ForgettingSimulationTest`: `writesGoOnThoughMostVotersRestartWhileTheControllerIsAway`, seen failing without the fix; `aReplicaThatHasRestartedIsNoWitnessThoughTheOtherLags`;
+**Tests.** In `WitnessSimulationTest`: `writesGoOnThoughMostVotersRestartWhileTheControllerIsAway`, seen failing without the fix; `aReplicaThatHasRestartedIsNoWitnessThoughTheOtherLags`;
 `noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad`, seen failing when the replicas are fed.
 
 **Cost.** `freshet.changes` lacks the new commits until the controller is back. Two old disks that lack only commits which no replica received now look like any restart while the controller is away. Before, that was so only if no moment held them.

@@ -20,3 +20,6 @@ Removing the table from the source's state, as the first fix did, races with com
 
 **Cost.** One more round trip for a transaction that makes and fills a table. It gets `40001` if its gateway is held up for 5 s between the two commits. A read of `freshet.changes` waits that long after such a death, or until the
 controller is back. The controller keeps the id of each aborted table for good, since its gateway may only be paused.
+
+**A suspicion.** By reading, huge DDL might outlast those 5 s. The controller logs a change as soon as it arrives, so only its way there counts. A table with its rows committed beside 14 views of a megabyte each, in 3.2 s, and beside 1,500 small ones in 0.2 s.
+That was one run on a busy machine. A slower network could still give `40001`, with nothing committed.

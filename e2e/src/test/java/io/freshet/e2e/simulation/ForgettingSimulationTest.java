@@ -4,51 +4,21 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.runtime.Node;
-import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
-import io.freshet.sim.Simulation;
 import io.freshet.store.RestoreMarks;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups that lose more than they can spare, and stores that are restored. */
-class ForgettingSimulationTest {
-    private final Scenario scenario = new Scenario(
-            3,
-            1,
-            config -> config.withSetting("consensus.checkpoint_bytes", 4000)
-                    .withSetting("store.move_overlap_ms", 10_000)
-                    .withNodes(config.nodes().stream()
-                            .filter(node -> node.role() != Role.STORE || node.shard() == 1)
-                            .toList()));
-    private final Simulation sim = scenario.sim;
-    private final SqlGateways sql = new SqlGateways(scenario);
-    private final List<SimNode> source = nodes(sim.config().sourceVoters("a"));
-    private final List<SimNode> stores = nodes(sim.config().storeVoters(1));
-    private final SqlClient writer = client();
-    private int rows;
-
-    @BeforeEach
-    void define() {
-        scenario.loaded = false;
-        sql.run("CREATE TABLE a.ids (id int PRIMARY KEY)");
-        sql.run("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a.ids");
-        insert(10);
-        writer.run("SELECT 1");
-    }
-
+class ForgettingSimulationTest extends ForgettingScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void viewsOverASourceThatHasForgottenStopUntilItsFoldersAreBack(boolean controllerIsAway) {
@@ -69,85 +39,6 @@ class ForgettingSimulationTest {
         insert(1);
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("231");
         assertThat(commitOne()).as("no position is skipped").isLessThan(1000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void writesGoOnThoughMostVotersRestartWhileTheControllerIsAway(int restarted) {
-        long last = commitOne();
-        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
-        controllers.forEach(SimNode::kill);
-        for (int round = 0; round < 2; round++) {
-            source.subList(0, restarted).forEach(SimNode::restart);
-            sim.runFor(ofSeconds(1));
-            assertThat(commitOne()).isEqualTo(++last);
-            restartPrimary();
-            assertThat(commitOne()).isEqualTo(++last);
-        }
-        controllers.forEach(SimNode::restart);
-        insert(1);
-    }
-
-    @Test
-    void aReplicaThatHasRestartedIsNoWitnessThoughTheOtherLags() {
-        List<String> replicas = sim.config().replicas("a");
-        sim.network().isolate(replicas.getFirst());
-        sim.runFor(ofSeconds(6));
-        List<SimNode> reverted = nodes(List.of("a-1", "a-2", "a-3", replicas.getLast()));
-        List<SimDisk.Copy> old = copies(reverted);
-        insert(10);
-        nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
-        putBack(reverted, old);
-        sim.network().heal();
-        assertThat(refusalOfWrites()).contains("waits for the controller");
-    }
-
-    @Test
-    void noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad() {
-        List<SimDisk.Copy> old = copies(source);
-        sim.network().isolate(sim.config().replicas("a").toArray(String[]::new));
-        sim.config().replicas("a").forEach(replica -> sim.network().breakLinks(replica, 1));
-        sim.runFor(ofSeconds(1));
-        IntStream.range(0, 5).forEach(_ -> commitOne());
-        sim.runFor(ofSeconds(1));
-        List<SimDisk.Copy> whole = copies(source);
-        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
-        controllers.forEach(SimNode::kill);
-        source.forEach(SimNode::kill);
-        sim.runFor(ofSeconds(1));
-        putBack(source, old);
-        sim.network().heal();
-        sim.runFor(ofSeconds(5));
-        assertThat(IntStream.range(101, 111).mapToObj(id -> writer.run("INSERT INTO a.ids VALUES (" + id + ")")))
-                .allMatch(SqlClient.Answer::succeeded);
-        restartPrimary();
-        controllers.forEach(SimNode::restart);
-        sim.runFor(ofSeconds(5));
-        assertThat(refusalOfWrites()).contains("has lost commits");
-        assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
-
-        putBack(source, whole);
-        insert(1);
-    }
-
-    private void restartPrimary() {
-        source.stream().filter(voter -> status(voter).leader()).toList().forEach(SimNode::restart);
-        sim.runFor(ofSeconds(2));
-    }
-
-    private String refusalOfWrites() {
-        sim.runFor(ofSeconds(2));
-        SqlClient.Answer answer = writer.run("INSERT INTO a.ids VALUES (100)");
-        assertThat(answer.state()).isEqualTo("57P03");
-        return answer.message();
-    }
-
-    private long commitOne() {
-        assertThat(writer.run("INSERT INTO a.ids VALUES (" + ++rows + ")").state())
-                .isNull();
-        return Long.parseLong(
-                Objects.requireNonNull(writer.run("SHOW freshet.last_commit").value())
-                        .substring(2));
     }
 
     @Test
@@ -438,48 +329,13 @@ class ForgettingSimulationTest {
         stores.forEach(SimNode::restart);
     }
 
-    private void insert(int count) {
-        for (int i = 0; i < count; i++) {
-            sql.run("INSERT INTO a.ids VALUES (" + ++rows + ") ON CONFLICT DO NOTHING");
-            sim.runFor(ofMillis(50));
-        }
-        String expected = Integer.toString(rows * (rows + 1) / 2);
-        for (int tries = 0; !expected.equals(sql.run("SELECT * FROM total")); tries++) {
-            assertThat(tries).as("waits for the view").isLessThan(40);
-            sim.runFor(ofMillis(500));
-        }
-        sim.runFor(ofSeconds(1));
-    }
-
     private @Nullable String waitingFor(String view) {
         return scenario.clients()
                 .controller()
                 .waitingFor(sql.catalog().view(view).orElseThrow().id());
     }
 
-    private SqlClient client() {
-        return SqlClient.patient(sim, sql, "gateway-1");
-    }
-
-    private static void putBack(List<SimNode> nodes, List<SimDisk.Copy> copies) {
-        nodes.forEach(SimNode::kill);
-        IntStream.range(0, nodes.size()).forEach(i -> nodes.get(i).disk().restore(copies.get(i)));
-        nodes.forEach(SimNode::restart);
-    }
-
-    private static List<SimDisk.Copy> copies(List<SimNode> nodes) {
-        return nodes.stream().map(node -> node.disk().copy()).toList();
-    }
-
-    private static NodeStatus status(SimNode node) {
-        return node.instance(Node.class).status();
-    }
-
     private List<SimNode> workers() {
         return nodes(sim.config().names(Role.WORKER));
-    }
-
-    private List<SimNode> nodes(List<String> names) {
-        return names.stream().map(sim::node).toList();
     }
 }

@@ -1,0 +1,80 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimDisk;
+import io.freshet.sim.SimNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source whose voters restart while the controller is away. */
+class WitnessSimulationTest extends ForgettingScenario {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void writesGoOnThoughMostVotersRestartWhileTheControllerIsAway(int restarted) {
+        long last = commitOne();
+        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
+        controllers.forEach(SimNode::kill);
+        for (int round = 0; round < 2; round++) {
+            source.subList(0, restarted).forEach(SimNode::restart);
+            sim.runFor(ofSeconds(1));
+            assertThat(commitOne()).isEqualTo(++last);
+            restartPrimary();
+            assertThat(commitOne()).isEqualTo(++last);
+        }
+        controllers.forEach(SimNode::restart);
+        insert(1);
+    }
+
+    @Test
+    void aReplicaThatHasRestartedIsNoWitnessThoughTheOtherLags() {
+        List<String> replicas = sim.config().replicas("a");
+        sim.network().isolate(replicas.getFirst());
+        sim.runFor(ofSeconds(6));
+        List<SimNode> reverted = nodes(List.of("a-1", "a-2", "a-3", replicas.getLast()));
+        List<SimDisk.Copy> old = copies(reverted);
+        insert(10);
+        nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
+        putBack(reverted, old);
+        sim.network().heal();
+        assertThat(refusalOfWrites()).contains("waits for the controller");
+    }
+
+    @Test
+    void noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad() {
+        List<SimDisk.Copy> old = copies(source);
+        sim.network().isolate(sim.config().replicas("a").toArray(String[]::new));
+        sim.config().replicas("a").forEach(replica -> sim.network().breakLinks(replica, 1));
+        sim.runFor(ofSeconds(1));
+        IntStream.range(0, 5).forEach(_ -> commitOne());
+        sim.runFor(ofSeconds(1));
+        List<SimDisk.Copy> whole = copies(source);
+        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
+        controllers.forEach(SimNode::kill);
+        source.forEach(SimNode::kill);
+        sim.runFor(ofSeconds(1));
+        putBack(source, old);
+        sim.network().heal();
+        sim.runFor(ofSeconds(5));
+        assertThat(IntStream.range(101, 111).mapToObj(id -> writer.run("INSERT INTO a.ids VALUES (" + id + ")")))
+                .allMatch(SqlClient.Answer::succeeded);
+        restartPrimary();
+        controllers.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(5));
+        assertThat(refusalOfWrites()).contains("has lost commits");
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
+
+        putBack(source, whole);
+        insert(1);
+    }
+
+    private void restartPrimary() {
+        source.stream().filter(voter -> status(voter).leader()).toList().forEach(SimNode::restart);
+        sim.runFor(ofSeconds(2));
+    }
+}
