@@ -13,6 +13,7 @@ elections, restarts and a voter's lost disk. Capture nodes do the same. They are
 
 **Outages that overlap.** Another tester who had not written the code found two more forms, by reading and then with scripts. A replica that had to copy the tables while its peer was away never asked for the past again.
 And once it was fed, the voters forgot what the peer lacked, so the peer gave up the only whole log. Such a replica now reports nothing until it has heard from its peers, and fetches the log of one that has more.
+A third tester found that a restart ended that search (`replica-that-restarts-stops-looking-for-the-past`), so a file now marks it.
 
 **Rejected.** Feeding from the consensus log: it reaches back only to the checkpoint before the last, and its indexes are not the replicas' sequence numbers. A word in the log that starts the keeping can come too late,
 whereas one that ends it can't. Keeping entries until *every* replica has them would make all voters spill, tables too, whenever one replica is down.
@@ -22,5 +23,3 @@ The last two were seen failing without the fix.
 
 **Cost.** Every voter's disk while all replicas are away. Otherwise one small entry for each megabyte of log, and at most for each sync of a replica. A replica syncs after an eighth of the window, as well as every 2 s.
 It serves nothing while it fetches a peer's log. Format 4 has a new log entry, a new command for capture nodes, and two new pieces in checkpoints.
-
-**Left.** The search for the past is in memory. If that replica restarts before its peer is back, the kept log is lost as before.

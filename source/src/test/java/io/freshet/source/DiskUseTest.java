@@ -139,7 +139,11 @@ class DiskUseTest {
             early.disk().wipe();
         }
         early.restart();
-        tick(source, 20);
+        tick(source, 10);
+        if (wiped) {
+            early.restart();
+        }
+        tick(source, 10);
         late.restart();
         tick(source, 15);
         late.kill();

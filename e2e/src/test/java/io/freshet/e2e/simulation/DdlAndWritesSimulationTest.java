@@ -191,7 +191,8 @@ class DdlAndWritesSimulationTest {
 
         succeed(two, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE above; FETCH 2 FROM c");
         assertThat(succeed(one, migration + "; TABLE above; COMMIT")).isEqualTo("9");
-        assertThat(IntStream.range(0, 20).mapToObj(_ -> two.run("FETCH 1 FROM c").state()))
+        assertThat(IntStream.range(0, 20)
+                        .mapToObj(_ -> two.run("FETCH 1 FROM c").state()))
                 .containsAnyOf("42P01", "72000");
         assertThat(succeed(two, "ROLLBACK; TABLE above")).isEqualTo("9");
         assertThat(succeed(two, "TABLE other")).isEqualTo("7");

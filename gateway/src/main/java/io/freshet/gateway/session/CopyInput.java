@@ -119,9 +119,10 @@ final class CopyInput {
             if (loader.emptyRows() > 0) {
                 session.notice("empty rows skipped: " + loader.emptyRows());
             }
-            source.queue().add(
-                    List.of(new Operation.Load(table, last)),
-                    _ -> Backend.commandComplete(session.output.buffer(), "COPY " + rows));
+            source.queue()
+                    .add(
+                            List.of(new Operation.Load(table, last)),
+                            _ -> Backend.commandComplete(session.output.buffer(), "COPY " + rows));
             return false;
         });
     }

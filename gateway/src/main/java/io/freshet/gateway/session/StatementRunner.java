@@ -147,7 +147,9 @@ final class StatementRunner {
                 beforeWriting(job, modify.write().table())
                         .thenCompose(_ -> writes.modifyEach(job, modify, planned, bindings));
             case Bound.CopyIn copy -> beforeWriting(job, copy.table()).thenApply(_ -> writes.copyIn(job, copy));
-            case Bound.Define define -> names.checkTables(job, define, planned.catalog()).thenApply(_ -> writes.define(define, planned.catalog()));
+            case Bound.Define define ->
+                names.checkTables(job, define, planned.catalog())
+                        .thenApply(_ -> writes.define(define, planned.catalog()));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);

@@ -54,9 +54,10 @@ final class Writes {
             operations.add(new Operation.Change(write, parameters, bindings.nowMicros()));
         }
         if (modify.returned().isEmpty()) {
-            source.queue().add(
-                    operations,
-                    effects -> Backend.commandComplete(session.output.buffer(), tag(first, count(effects))));
+            source.queue()
+                    .add(
+                            operations,
+                            effects -> Backend.commandComplete(session.output.buffer(), tag(first, count(effects))));
             return CompletableFuture.completedFuture(QUEUED);
         }
         // The rows must be at hand before they are sent, so this write can't wait for those that follow it.

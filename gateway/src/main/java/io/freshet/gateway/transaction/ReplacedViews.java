@@ -60,7 +60,8 @@ final class ReplacedViews {
      */
     List<CatalogChange> remaking(Catalog catalog) {
         List<ViewDef> next = preview(catalog).views().stream()
-                .filter(view -> catalog.viewOfRelation(view.relation()).orElseThrow().id() != view.id())
+                .filter(view ->
+                        catalog.viewOfRelation(view.relation()).orElseThrow().id() != view.id())
                 .toList();
         Set<Long> relations = next.stream().map(ViewDef::relation).collect(Collectors.toSet());
         List<CatalogChange> changes = new ArrayList<>();

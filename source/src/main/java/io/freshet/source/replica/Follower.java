@@ -62,6 +62,9 @@ final class Follower {
         this.maxUnsyncedBytes = env.config().get(ClusterSetting.SOURCE_WINDOW_BYTES) / 8;
         this.primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
         env.every(RELAY_RETRY, this::seekRelay);
+        if (PastSearch.wasInterrupted(env)) {
+            searchForPast();
+        }
     }
 
     /** Whether the log is known to be as new as the primary's, give or take what is on its way. */

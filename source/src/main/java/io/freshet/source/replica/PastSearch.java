@@ -19,6 +19,9 @@ import java.util.function.Predicate;
 final class PastSearch {
     private static final Duration PERIOD = Duration.ofSeconds(3);
 
+    /** An empty file, which is there for as long as a search goes on. */
+    private static final String MARK = "seeking-past";
+
     private final Env env;
     private final ReplicaLog log;
     private final Predicate<String> fetchFrom;
@@ -40,6 +43,12 @@ final class PastSearch {
                 + env.config().get(ClusterSetting.SOURCE_RETENTION).toNanos();
         this.earlierEnd = log.received().sequence();
         this.timer = env.every(PERIOD, this::ask);
+        env.disk().open(MARK).close();
+    }
+
+    /** Whether a restart has interrupted one. */
+    static boolean wasInterrupted(Env env) {
+        return env.disk().exists(MARK);
     }
 
     boolean isOver() {
@@ -50,6 +59,7 @@ final class PastSearch {
         unheard.clear();
         timer.cancel();
         hangUp();
+        env.disk().delete(MARK);
     }
 
     private void ask() {
