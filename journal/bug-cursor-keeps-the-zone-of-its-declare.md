@@ -9,7 +9,11 @@ As in PostgreSQL, a sorted cursor is settled at its first fetch, and one `WITH H
 
 Running the query again was considered and dropped: outside a snapshot it would see later commits, and the transaction's own.
 
+**What the first version missed.** A tester who had not written the code found three things (`cursor-without-order-by-keeps-its-old-zone`). It took the order that the binder gives a series or a window
+for a sort, and now goes by the text. It refused filters on `extract(epoch ...)` and `AT TIME ZONE`, whose plans now name no zone that has no part in them. And a cursor `WITH HOLD`
+kept the old value of `current_setting`, as it always had. That is now refused if the setting, named by a constant, has changed by the first fetch or the commit.
+
 **Test.** `CursorZoneTest`, which compares with PostgreSQL 18, and failed before.
 
-**Cost.** Such a cursor is compiled twice, and its rows are wider. The fetch gives `0A000` if the zone has a part in which rows there are or in their order, or in a result over an aggregate, a window or a subquery.
+**Cost.** Such a cursor is compiled twice, and its rows are wider. The fetch gives `0A000` if the zone has a part in which rows there are or in their order, or in a subquery's result, or in one with a condition over an aggregate or a window.
 So does a suspended portal's, for any result that the zone changes. A cursor that calls `set_config` is as it was.

@@ -11,6 +11,12 @@
 
 **Failed attempt.** The first version of the last fix differed on 24 of 2,500 random queries. All but one had no rows, where PostgreSQL has NULL for the constant too, since it takes it from a row of the group.
 
+That fix also broke windows, which the random queries lacked: a tester who had not written the code found that `PARTITION BY` such a key no longer saw its NULL
+(`window-over-a-simplified-rollup-key`). A window's items are now whole entries, as those of `ORDER BY` are. Random queries with windows then showed that above one, PostgreSQL doesn't take `NOT a >= 2` for the key `a < 2` if every set has `a`.
+
+**Not matched.** With a window over two keys that simplify alike, such as `p` and `p = true`, PostgreSQL 18.6 often fails with `XX000`. Otherwise its counts can fit neither key: they look as if it sorted by one
+and divided by the other. Freshet partitions by the key that is written. The tester's two such queries were left out of the script.
+
 **Test.** Lines of `writes.sql`, `answers.sql` and `sessions.sql`, and `PostgresEvidenceTest.aPrimaryKeyThatIsNotTheIdentityDeterminesTheOtherColumnsWhileItLasts`. Each file, and that test, failed before. Both scripts pass.
 
-**Cost.** One more stored field, and one more parameter for each row of a write from a query. The random queries had no windows, and a window's `PARTITION BY` such a key was not compared.
+**Cost.** One more stored field, and one more parameter for each row of a write from a query.

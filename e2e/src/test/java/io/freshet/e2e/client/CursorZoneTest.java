@@ -23,6 +23,10 @@ class CursorZoneTest {
             "SELECT extract(hour FROM to_timestamp(id)) FROM orders.wire",
             "SELECT id, to_timestamp(id)::date FROM orders.wire ORDER BY note DESC",
             "SELECT timestamptz '2020-01-01 20:00'::text FROM orders.wire",
+            "SELECT g, to_timestamp(g)::date FROM generate_series(1, 3) g",
+            "SELECT row_number() OVER (ORDER BY id), to_timestamp(id)::date FROM orders.wire",
+            "SELECT 1 FROM orders.wire WHERE extract(epoch FROM to_timestamp(id)) > 0",
+            "SELECT 1 FROM orders.wire WHERE (to_timestamp(id) AT TIME ZONE 'UTC')::date > '1960-01-01'",
             "SELECT note FROM orders.wire ORDER BY id");
 
     @TestFactory
@@ -39,6 +43,18 @@ class CursorZoneTest {
                                 wire.query(step.formatted(query)).await("Z");
                             }
                         })));
+    }
+
+    @Test
+    void aHeldCursorIsRefusedOnlyIfItsSettingChangesBeforeTheCommit() throws SQLException {
+        String hold = HOLD.formatted("SELECT current_setting('TimeZone')");
+        try (Client client = Client.of(1)) {
+            client.run("BEGIN", "SET LOCAL TimeZone = 'America/Lima'", hold, "COMMIT");
+            assertThat(client.value(FETCH)).isEqualTo("America/Lima");
+
+            client.run("CLOSE c", "BEGIN", hold, TOKYO, "COMMIT");
+            assertThat(client.error(FETCH)).isEqualTo("0A000");
+        }
     }
 
     @Test

@@ -201,3 +201,5 @@ SELECT coalesce(2, a), coalesce(2, a) + 1, grouping(coalesce(2, a)) FROM (VALUES
 SELECT count(*) FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b OR true) HAVING b OR true
 SELECT b, NOT NOT b, (NOT NOT b)::text FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b, NOT NOT b) ORDER BY 1, 2
 SELECT coalesce(2, a) + 1 FROM (VALUES (1), (3)) t (a) WHERE a > 5 GROUP BY ROLLUP (coalesce(2, a))
+SELECT count(*) OVER (PARTITION BY coalesce(2, a)), count(*) OVER (ORDER BY coalesce(2, a) RANGE 1 PRECEDING) FROM (VALUES (1), (3)) t (a) GROUP BY ROLLUP (coalesce(2, a)) ORDER BY 1, 2
+SELECT a < 2, NOT a >= 2, count(*) OVER () FROM (VALUES (1), (3)) t (a) GROUP BY a, ROLLUP (a < 2) ORDER BY 1, 2

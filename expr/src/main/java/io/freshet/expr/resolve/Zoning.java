@@ -1,5 +1,6 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -8,6 +9,7 @@ import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.value.Interval;
+import io.freshet.expr.value.TimeZones;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,6 @@ public final class Zoning {
             "overlaps",
             "timezone",
             "make_timestamptz",
-            "to_timestamp",
             "$generate_series",
             Builtins.COMPARED_INSTANT);
 
@@ -44,7 +45,7 @@ public final class Zoning {
 
     /** One cast or call in the zone. */
     static Expr apply(@Nullable String zone, Expr node) {
-        if (zone == null || !dependsOnZone(node)) {
+        if (zone == null || !dependsOnZone(node) || isAsInUtc(node, zone)) {
             return node;
         }
         if (node.children().stream().anyMatch(operand -> operand.type().holdsInstants())) {
@@ -55,6 +56,31 @@ public final class Zoning {
                 ? Conventions.relabel(
                         Evaluator.foldNode(withType(node, node.type().inZone(zone))), node.type())
                 : node;
+    }
+
+    /** Whether a call's constant first argument keeps this zone out of its result. */
+    private static boolean isAsInUtc(Expr node, String zone) {
+        if (!(node instanceof Expr.Call call
+                && call.arguments().size() == 2
+                && call.arguments().getFirst() instanceof Expr.Literal(Datum.Bytes first, SqlType type))) {
+            return false;
+        }
+        return switch (call.name()) {
+            case "extract", "date_part" -> first.text().equalsIgnoreCase("epoch");
+            case "timezone" -> type.kind() == TypeKind.INTERVAL || meansTheSame(first.text(), zone);
+            default -> false;
+        };
+    }
+
+    /** A session's zone may have an abbreviation of its own for another's name. */
+    private static boolean meansTheSame(String name, String zone) {
+        try {
+            return TimeZones.named(name, zone)
+                    .normalized()
+                    .equals(TimeZones.named(name, null).normalized());
+        } catch (SqlException unknown) {
+            return false;
+        }
     }
 
     /** Whether a cast or call could give another value in another zone. */
@@ -82,6 +108,8 @@ public final class Zoning {
             when call.name().equals("+") || call.name().equals("-") ->
                 call.type().kind() == TypeKind.TIMESTAMPTZ
                         && call.arguments().stream().anyMatch(Zoning::mayHoldDays);
+            case Expr.Call call
+            when call.name().equals("to_timestamp") -> call.arguments().size() > 1;
             case Expr.Call call ->
                 ON_THE_CALENDAR.contains(call.name()) || isText(call.type().kind());
             default -> false;

@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
 import io.freshet.expr.Datum;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Formats;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,11 @@ final class Portal {
         this.formats = formats;
     }
 
-    /** Makes it outlive the transaction that has just committed in this time zone. */
-    void hold(@Nullable String zone) {
+    /** Makes it outlive the transaction that has just committed with these settings. */
+    void hold(Settings settings) {
         life = Life.SESSION;
         if (rows != null && rows.zoned() != null) {
-            rows.zoned().hold(zone);
+            rows.zoned().hold(settings);
         }
     }
 

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.settings.Settings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,11 +118,11 @@ final class Portals {
                 .forEach(this::close);
     }
 
-    /** @param zone the session's, as the transaction had it */
-    void endTransaction(boolean committed, @Nullable String zone) {
+    /** @param settings as the transaction had them */
+    void endTransaction(boolean committed, Settings settings) {
         byName.values().removeIf(portal -> {
             if (committed && portal.life == Portal.Life.HOLD_IF_COMMITTED) {
-                portal.hold(zone);
+                portal.hold(settings);
             }
             if (portal.life != Portal.Life.SESSION) {
                 release(portal);

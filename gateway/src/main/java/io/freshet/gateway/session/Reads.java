@@ -71,7 +71,8 @@ final class Reads {
         return (query.kept().isEmpty()
                         ? select(job, planned, bindings)
                         : job.offload(query::toRun).thenCompose(wider -> select(job, wider, bindings)))
-                .thenApply(rows -> result(statement, execution.rowsOf(rows), new ZonedRows(text, query, bindings)));
+                .thenApply(rows -> result(
+                        statement, execution.rowsOf(rows), new ZonedRows(text, query, bindings, session.settings)));
     }
 
     private static Result.Rows result(Bound.Rows statement, RowSource rows, @Nullable ZonedRows zoned) {

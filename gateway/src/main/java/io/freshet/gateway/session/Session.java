@@ -81,7 +81,7 @@ final class Session {
     }
 
     private void endTransaction(boolean committed) {
-        portals.endTransaction(committed, settings.zone());
+        portals.endTransaction(committed, settings);
         if (committed) {
             rerun.forget();
             transactions.expectRerun(0);

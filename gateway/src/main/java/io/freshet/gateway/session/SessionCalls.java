@@ -117,8 +117,7 @@ final class SessionCalls {
             int next = left.nextInt();
             return call(fetch, next, declared, false).thenApply(value -> {
                 if (!value.equals(declared.bindings().parameters().get(uses.parameter(next)))) {
-                    throw SqlException.unsupported(
-                            "changing a setting that a cursor reads, between its DECLARE and its first FETCH,");
+                    throw ReadSettings.changed();
                 }
                 return true;
             });

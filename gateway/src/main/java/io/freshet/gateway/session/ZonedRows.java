@@ -7,9 +7,12 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.Rows;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.OpenQuery;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,22 +23,35 @@ final class ZonedRows {
     private final CachedStatement statement;
     private final Bindings bindings;
     private OpenQuery query;
+    private ReadSettings unchecked;
+    private boolean stale;
     private boolean held;
     private @Nullable String heldIn;
 
-    ZonedRows(CachedStatement statement, OpenQuery query, Bindings bindings) {
+    ZonedRows(CachedStatement statement, OpenQuery query, Bindings bindings, Settings settings) {
+        this.unchecked = ReadSettings.of(query.planned().prepared(), settings);
         this.statement = statement;
         this.query = query;
         this.bindings = bindings;
     }
 
     /** A cursor WITH HOLD is computed to its end as its transaction commits. */
-    void hold(@Nullable String zone) {
+    void hold(Settings settings) {
+        check(settings);
         held = true;
-        heldIn = zone;
+        heldIn = settings.zone();
+    }
+
+    private void check(Settings settings) {
+        stale |= unchecked.differFrom(settings);
+        unchecked = ReadSettings.NONE;
     }
 
     CompletableFuture<Done> beforeFetch(Session session, Job job, RowCursor rows) {
+        check(session.settings);
+        if (stale) {
+            throw ReadSettings.changed();
+        }
         String zone = held ? heldIn : session.settings.zone();
         return Objects.equals(zone, query.planned().zone())
                 ? Futures.done()
@@ -47,8 +63,8 @@ final class ZonedRows {
 
     private CompletableFuture<Done> move(Job job, Planned moved, RowCursor rows) {
         OpenQuery before = query;
-        boolean started = rows.taken() > 0;
-        return job.evaluate(() -> before.conversionTo(moved, started).stream()
+        boolean computed = rows.taken() > 0 && sorts(statement.syntax());
+        return job.evaluate(() -> before.conversionTo(moved, computed).stream()
                         .map(Evaluator::compile)
                         .toList())
                 .thenApply(conversion -> {
@@ -56,6 +72,13 @@ final class ZonedRows {
                     query = new OpenQuery(moved, before.kept());
                     return Done.DONE;
                 });
+    }
+
+    /** The plan's order doesn't tell, since it may only be the one in which PostgreSQL happens to give the rows. */
+    private static boolean sorts(Statement syntax) {
+        return (syntax instanceof Statement.DeclareCursor cursor ? cursor.rows() : syntax)
+                        instanceof Statement.Select(Query written)
+                && !written.order().isEmpty();
     }
 
     private void convert(RowCursor rows, List<Evaluator> conversion) {

@@ -22,20 +22,28 @@ import java.util.stream.Stream;
 public record OpenQuery(Planned planned, List<Expr.Column> kept) {
     /** With what it takes to compute its results again in another zone, unless keeping that could bring out an error. */
     public static OpenQuery ofCursor(Planned planned) {
-        if (!(planned.query().select().plan() instanceof Plan.Project(Plan input, List<Expr> outputs))
-                || Stream.of(Plan.Project.class, Plan.Aggregate.class, Plan.Window.class)
-                        .anyMatch(computing -> !input.find(computing).isEmpty())) {
+        if (!(planned.query().select().plan() instanceof Plan.Project(Plan input, List<Expr> outputs))) {
             return new OpenQuery(planned, List.of());
         }
+        boolean mayHoldErrors = Stream.of(Plan.Project.class, Plan.Aggregate.class, Plan.Window.class)
+                .anyMatch(computing -> !input.find(computing).isEmpty());
         BitSet read = new BitSet();
         outputs.stream()
                 .filter(output -> Exprs.anyMatch(output, Zoning::varies))
+                .filter(output -> !mayHoldErrors || !Exprs.anyMatch(output, OpenQuery::maySkipOperands))
                 .forEach(output -> read.or(Exprs.columns(output)));
         return new OpenQuery(
                 planned,
                 read.stream()
                         .mapToObj(place -> new Expr.Column(place, input.types().get(place)))
                         .toList());
+    }
+
+    private static boolean maySkipOperands(Expr node) {
+        return node instanceof Expr.Case
+                || node instanceof Expr.Coalesce
+                || node instanceof Expr.And
+                || node instanceof Expr.Or;
     }
 
     /** The query that gives the rows with their kept columns. */
@@ -56,12 +64,12 @@ public record OpenQuery(Planned planned, List<Expr.Column> kept) {
      * the query's inputs.
      *
      * @param moved the same statement, planned in that zone
-     * @param started whether a row has been fetched, for which a sort computes them all
+     * @param computed whether PostgreSQL has all the rows by now, as after it has sorted them
      */
-    public List<Expr> conversionTo(Planned moved, boolean started) {
+    public List<Expr> conversionTo(Planned moved, boolean computed) {
         Bound.Select old = planned.query().select();
         Bound.Select next = moved.query().select();
-        if (started && !old.order().isEmpty()) {
+        if (computed) {
             return List.of();
         }
         require(planned.prepared().sessionCalls().equals(moved.prepared().sessionCalls()));

@@ -126,7 +126,7 @@ final class Grouping {
         }
         return Exprs.and(Lists.map(Exprs.conjuncts(asWritten(having)), test -> {
             boolean early = !Exprs.anyMatch(test, part -> part instanceof Column column && !isInEverySet(column));
-            return early ? Unwritten.plain(test) : afterSimplifying(test);
+            return early ? Unwritten.plain(test) : afterSimplifying(test, false);
         }));
     }
 
@@ -188,17 +188,28 @@ final class Grouping {
     }
 
     private Expr afterSimplifying(Expr marked) {
+        return afterSimplifying(marked, !level.windows.isEmpty());
+    }
+
+    /** @param afterWindows whether it is computed above a window, where a column that every set has is not a key's part */
+    private Expr afterSimplifying(Expr marked, boolean afterWindows) {
         if (simplifiedKeys.isEmpty()) {
             return Unwritten.plain(marked);
         }
         Expr simple = Simplified.of(marked);
-        Expr matched = Unwritten.plain(withSimplifiedKeys(simple));
+        Expr matched = Unwritten.plain(withSimplifiedKeys(simple, afterWindows));
         return matched.equals(Unwritten.plain(simple)) ? Unwritten.plain(marked) : matched;
     }
 
-    private Expr withSimplifiedKeys(Expr simple) {
+    private Expr withSimplifiedKeys(Expr simple, boolean afterWindows) {
         Column key = simplifiedKeys.get(simple);
-        return key != null ? key : Unwritten.bare(simple).mapChildren(this::withSimplifiedKeys);
+        boolean apart = key != null
+                && afterWindows
+                && !(simple instanceof Column)
+                && Exprs.anyMatch(simple, part -> part instanceof Column column && isInEverySet(column));
+        return key != null && !apart
+                ? key
+                : Unwritten.bare(simple).mapChildren(child -> withSimplifiedKeys(child, afterWindows));
     }
 
     private Expr column(Column column) {

@@ -80,7 +80,10 @@ final class SelectBinder {
             distinctOn = Lists.map(distinctOn, grouping::rewriteWhole);
             having = grouping.rewriteHaving(having);
         }
-        Windows.Computation windows = level.windows.rewrite(regroup);
+        Windows.Computation windows = level.windows.rewrite(
+                regroup,
+                grouping == null ? regroup : item -> grouping.rewriteWhole(outputs.asKey(item)),
+                level.unwritten::isWritten);
 
         List<Expr> results =
                 Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));

@@ -17,10 +17,14 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -48,25 +52,65 @@ final class Windows {
         return columns.computeIfAbsent(new Use(window, call), _ -> ids.fresh(call.type()));
     }
 
+    boolean isEmpty() {
+        return columns.isEmpty();
+    }
+
     boolean occurIn(BitSet used) {
         return columns.values().stream().anyMatch(column -> used.get(column.index()));
     }
 
-    /** The calls, with each expression in them and their windows rewritten. */
-    Computation rewrite(UnaryOperator<Expr> rewrite) {
+    /**
+     * The calls, with each expression in them and their windows rewritten.
+     *
+     * @param whole for an item of a partitioning or an order
+     * @param isWritten whether the query says a cast, or else the frame has put it around its order's value
+     */
+    Computation rewrite(UnaryOperator<Expr> rewrite, UnaryOperator<Expr> whole, Predicate<Expr> isWritten) {
         Map<Window, List<Result>> byWindow = new LinkedHashMap<>();
         List<Expr> inputs = new ArrayList<>();
-        UnaryOperator<Expr> noting = expression -> {
-            inputs.add(rewrite.apply(expression));
-            return inputs.getLast();
+        UnaryOperator<Expr> noted = expression -> {
+            inputs.add(expression);
+            return expression;
         };
         columns.forEach((use, column) -> {
+            Set<Expr> edges = edgesOf(use.call);
+            UnaryOperator<Expr> ordering = edges.isEmpty() ? whole : byValue(use.window, whole, isWritten);
             Window window = new Window(
-                    Lists.map(use.window.partition, noting), Lists.map(use.window.order, sort -> sort.map(noting)));
-            byWindow.computeIfAbsent(window, _ -> new ArrayList<>())
-                    .add(new Result(use.call.mapExpressions(noting), column));
+                    Lists.map(use.window.partition, item -> noted.apply(whole.apply(item))),
+                    Lists.map(use.window.order, sort -> sort.map(item -> noted.apply(ordering.apply(item)))));
+            WindowCall call = use.call.mapExpressions(
+                    part -> noted.apply((edges.contains(part) ? ordering : rewrite).apply(part)));
+            byWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(new Result(call, column));
         });
         return new Computation(byWindow, inputs);
+    }
+
+    /** The very expressions of the frame's edges that lie at an offset from the order's value. */
+    private static Set<Expr> edgesOf(WindowCall call) {
+        Set<Expr> edges = Collections.newSetFromMap(new IdentityHashMap<>());
+        var _ = call.mapEdges(edge -> {
+            if (edge instanceof WindowCall.Edge.AtValue(Expr value)) {
+                edges.add(value);
+            }
+            return edge;
+        });
+        return edges;
+    }
+
+    /** Rewrites such an edge, or the order. They are made of the order's item and of constants. */
+    private static UnaryOperator<Expr> byValue(Window window, UnaryOperator<Expr> whole, Predicate<Expr> isWritten) {
+        Expr value = window.order.getFirst().value();
+        Expr item = value instanceof Expr.Cast cast && !isWritten.test(cast) ? cast.operand() : value;
+        return Exprs.columns(item).isEmpty()
+                ? UnaryOperator.identity()
+                : expression -> replaced(expression, item, whole.apply(item));
+    }
+
+    private static Expr replaced(Expr expression, Expr part, Expr replacement) {
+        return expression.equals(part)
+                ? replacement
+                : expression.mapChildren(child -> replaced(child, part, replacement));
     }
 
     record Result(WindowCall call, Column column) {}
