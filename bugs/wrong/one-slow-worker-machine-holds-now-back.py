@@ -72,7 +72,8 @@ def connect():
 
 db = until(connect, 120)
 assert until(lambda: attempt(db, "CREATE TABLE IF NOT EXISTS a.loads (id int PRIMARY KEY, due timestamptz)") == [], 60)
-db.execute("INSERT INTO a.loads VALUES (1, now() - interval '10 minutes')")
+insert = "INSERT INTO a.loads VALUES (1, now() - interval '10 minutes') ON CONFLICT DO NOTHING"
+assert until(lambda: attempt(db, insert) == [], 60)
 db.execute("CREATE MATERIALIZED VIEW overdue AS SELECT id FROM a.loads WHERE due < now()")
 until(lambda: attempt(db, "SELECT * FROM overdue") == [(1,)], 50)
 view, query = attempt(db, "SELECT * FROM overdue"), attempt(db, "SELECT id FROM a.loads WHERE due < now()")

@@ -81,6 +81,7 @@ public final class NodeProcess implements AutoCloseable {
         }
         door.execute(() -> Grapevine.join(door));
         door.execute(() -> WallClock.serve(door));
+        door.execute(() -> HeapWatch.start(door));
         main.execute(() -> admin.setNode(program.apply(main)));
         return process;
     }
