@@ -8,7 +8,7 @@ the node had left, failed because it didn't know the node.
 **Cause.** The first was a check from before a shard could start empty. The second looked the names up in the newest membership alone.
 
 **Fix.** If a shard has joined since the backup, all shards start empty, since the copies hold views that have moved. `drain` passes over
-a name that its cluster file has and the cluster no longer does. A name that neither has is still an error.
+a name that its cluster file has and the cluster no longer does. A name that neither has is still an error, since it may be a typing mistake.
 
 **Test.** `RestartTest.aDrainIsRunAgainAndABackupOutlastsANewShard`.
 

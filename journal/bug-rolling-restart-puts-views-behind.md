@@ -15,10 +15,12 @@ Gateways go in batches of their own, and their stand-ins are checked again after
 | | worst freshness | clients that moved | slowest commit | the restart took |
 | --- | --- | --- | --- | --- |
 | `f5b19908`, before the rounds | 1.36 s | 2.19 s | 5.0 s | 129 s |
-| with them | 1.00 s | 1.29 s | 2.4 s | 346 s |
+| the same with them | 1.00 s | 1.29 s | 2.4 s | 346 s |
+| `38105ffe` | 0.87 and 0.76 s | 1.40 and 1.32 s | 2.4 s twice | 363 and 350 s |
 
 So on a quiet host the limits already held before the rounds, in that one run. They add slack. The slowest commits are those that lost their connection, for which the driver waits 2 s.
 
 **Tests.** `ClientMovesTest` and `RestartOrderTest.aGatewayGoesByItself`.
 
-**Cost.** A restart under Lumen's load takes 2.7 times as long. With under 500 clients it takes about as long as before.
+**Cost.** A restart under Lumen's load takes 2.7 times as long. With under 500 clients the rounds add nothing.
+A gateway refuses new clients for longer: with 1,200 clients a tester saw 51 s, against the release's 32, for one that knew no other gateway.
