@@ -3,7 +3,7 @@
 Promise: P54, "No client or data makes a node die of memory", on a machine or in a container that has only that memory.
 Steps: plan 18 nodes for 4,000 MB. Load 3 million rows of 170 bytes, and join them to themselves in a view. Add up the nodes' anonymous resident memory meanwhile.
 Expected: it never passes 4,000 MB.
-Got: about 4,600 MB. No heap is planned under 128 MB, and such a node takes 350 to 430 MB once it spills.
+Got: it passes that while the view fills, and goes on to about 4,600 MB. No heap is planned under 128 MB, and such a node takes 350 to 430 MB once it spills.
 """
 
 import os
