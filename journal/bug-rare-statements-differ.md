@@ -15,7 +15,8 @@ That fix also broke windows, which the random queries lacked: a tester who had n
 (`window-over-a-simplified-rollup-key`). A window's items are now whole entries, as those of `ORDER BY` are. Random queries with windows then showed that above one, PostgreSQL doesn't take `NOT a >= 2` for the key `a < 2` if every set has `a`.
 
 **Not matched.** With a window over two keys that simplify alike, such as `p` and `p = true`, PostgreSQL 18.6 often fails with `XX000`. Otherwise its counts can fit neither key: they look as if it sorted by one
-and divided by the other. Freshet partitions by the key that is written. The tester's two such queries were left out of the script.
+and divided by the other. Freshet partitions by the key that is written. The tester also found that PostgreSQL's subqueries read the first of two such keys, where Freshet's read the column that they name. That was not tried.
+Both are open, as `keys-that-simplify-alike`. Of 1,800 random queries with windows, 34 failed in PostgreSQL, and 24 had other rows, all with two such keys.
 
 **Test.** Lines of `writes.sql`, `answers.sql` and `sessions.sql`, and `PostgresEvidenceTest.aPrimaryKeyThatIsNotTheIdentityDeterminesTheOtherColumnsWhileItLasts`. Each file, and that test, failed before. Both scripts pass.
 

@@ -32,3 +32,6 @@ A table that was already gone under an earlier release is taken for one of `publ
 **Test.** `EarlierIdentitiesTest`, seen failing with the deciding lines taken out. The script passes, and so did an upgrade from 0.1.0 with keys of eight types outside `public`.
 
 **Cost.** One more stored field. After an old backup is restored, views fail if their table has been made again since, or is outside `public` in a database that was loaded from a dump, although it may be the right one.
+
+**Open, and caused by this fix.** A tester who had not written the code dropped `app.orders` under 0.2.0, upgraded, and made it again (`table-that-comes-back-after-an-upgrade-loses-its-name`). It came back as `app_orders`, and its view stayed failed.
+That release kept nothing that tells this from another tenant's table, so the view can't be let through. Giving the table its plain name for other queries, while its old views stay failed, would need a mark on those views. That was not tried.

@@ -203,3 +203,4 @@ SELECT b, NOT NOT b, (NOT NOT b)::text FROM (VALUES (true), (false)) t (b) GROUP
 SELECT coalesce(2, a) + 1 FROM (VALUES (1), (3)) t (a) WHERE a > 5 GROUP BY ROLLUP (coalesce(2, a))
 SELECT count(*) OVER (PARTITION BY coalesce(2, a)), count(*) OVER (ORDER BY coalesce(2, a) RANGE 1 PRECEDING) FROM (VALUES (1), (3)) t (a) GROUP BY ROLLUP (coalesce(2, a)) ORDER BY 1, 2
 SELECT a < 2, NOT a >= 2, count(*) OVER () FROM (VALUES (1), (3)) t (a) GROUP BY a, ROLLUP (a < 2) ORDER BY 1, 2
+SELECT (a > 1)::text, grouping(a > 1) FROM (VALUES (1), (2)) t (a) GROUP BY GROUPING SETS (NOT a <= 1, a > 1) ORDER BY a > 1, 1

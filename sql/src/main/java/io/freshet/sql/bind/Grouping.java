@@ -50,7 +50,7 @@ final class Grouping {
 
     /**
      * With several sets, the key that PostgreSQL reads for each {@link Simplified} form of one. Of keys with the same form
-     * that is the first among the results, which so stands for the others too.
+     * that is the first among the results and the order's items, which so stands for the others too.
      */
     private final Map<Expr, Column> simplifiedKeys = new HashMap<>();
 
@@ -67,7 +67,7 @@ final class Grouping {
                 sets.add(new LinkedHashSet<>(set));
             }
         }
-        List<Expr> results = Field.values(outputs.fields());
+        List<Expr> results = outputs.entries();
         Map<Expr, Column> firsts = new HashMap<>();
         for (Expr key : written.stream()
                 .flatMap(List::stream)

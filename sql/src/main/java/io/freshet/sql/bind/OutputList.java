@@ -25,6 +25,7 @@ final class OutputList {
     private final Context context;
     private final Scope scope;
     private final List<Field> fields;
+    private final List<Expr> unlisted = new ArrayList<>();
 
     /** The keys of grouping sets that have been given expressions of their own. */
     private final Map<Expression, Expr> separated = new HashMap<>();
@@ -40,6 +41,11 @@ final class OutputList {
 
     List<Field> fields() {
         return List.copyOf(fields);
+    }
+
+    /** The results, and then what else has been resolved, as PostgreSQL lists them. */
+    List<Expr> entries() {
+        return Lists.concat(Field.values(fields), unlisted);
     }
 
     List<Sort> order(List<OrderItem> items) {
@@ -157,7 +163,8 @@ final class OutputList {
     Expr resolve(Expression item, String clause) {
         int place = placeOf(item, clause);
         if (place < 0) {
-            return asKey(context.comparable(new ExpressionBinder(context, scope).bind(item)));
+            unlisted.add(asKey(context.comparable(new ExpressionBinder(context, scope).bind(item))));
+            return unlisted.getLast();
         }
         Field field = fields.get(place);
         fields.set(place, field.with(context.comparable(field.value())));

@@ -1,0 +1,41 @@
+"""A table outside public that is away when 0.2.0 is upgraded comes back under another name, and its view never recovers.
+
+Promise: docs/postgres.md: a view "recovers when what it read comes back"; "If what it read is gone, it reads whatever has that name now"; a table is called
+  schema_name only "if two schemas have a table of one name".
+Steps: on 0.2.0, app.orders is the only orders, and a view reads it. It is dropped, Freshet is upgraded, and it is made again.
+Expected: shop.orders and the view are back. Got: the table is shop.app_orders, shop.orders gives 42P01, and the view 55000 "Put back what it reads".
+
+RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made. Set it to ./freshet for the control.
+"""
+
+import os
+import subprocess
+
+from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+
+TABLE = "CREATE TABLE app.orders (id int PRIMARY KEY); INSERT INTO app.orders VALUES (1)"
+pg = Postgres()
+up = pg.connect()
+up.execute(f"CREATE SCHEMA app; {TABLE}; CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
+old = os.environ.get("RELEASE_LAUNCHER")
+if not old:
+    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
+    old = f"{SCRATCH}/old/freshet"
+cluster = Cluster("--sources", "", "--workers", "2", memory_mb=4000, launcher=old)
+db = cluster.connect()
+db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM shop.orders")
+assert until(lambda: attempt(db, "SELECT * FROM v") == [(1,)], 60)
+up.execute("DROP TABLE app.orders")
+assert until(lambda: isinstance(attempt(db, "SELECT * FROM v"), str), 30)
+cluster.down()
+cluster.launcher = "./freshet"
+cluster.up()
+db = cluster.connect()
+db.execute("SET statement_timeout = '30s'")
+up.execute("INSERT INTO other VALUES (1)")
+assert until(lambda: attempt(db, "SELECT * FROM shop.other") == [(1,)], 60)
+up.execute(TABLE)
+back = until(lambda: attempt(db, "SELECT * FROM v") == [(1,)], 15)
+names = attempt(db, "SELECT table_name FROM information_schema.tables WHERE table_schema = 'shop'")
+verdict(back, f"the tables are {names}; the view gives {attempt(db, 'SELECT * FROM v')}")

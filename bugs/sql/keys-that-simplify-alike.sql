@@ -1,0 +1,9 @@
+-- Two keys of grouping sets that PostgreSQL simplifies to one expression. Freshet keeps each to its own value in a subquery and in a window.
+CREATE TABLE a.g (id int PRIMARY KEY, p bool);
+INSERT INTO a.g VALUES (1, true), (2, false), (3, true);
+
+-- PostgreSQL's subquery reads the first of the two.
+SELECT p = true, (SELECT p::text) FROM a.g GROUP BY GROUPING SETS (p, p = true) HAVING (p = true) IS NOT NULL;
+
+-- PostgreSQL 18.6 gives 1 1 1 2 2, which fits neither key.
+SELECT count(*) OVER (PARTITION BY p = true) FROM a.g GROUP BY ROLLUP (p, p = true) ORDER BY 1;
