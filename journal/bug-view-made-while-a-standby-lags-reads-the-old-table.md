@@ -8,10 +8,14 @@ A tester who had not written the code found it with a script. The same tester fo
 **Fix.** A fresh moment now comes with the latest moment of each source that it lacks. `CREATE` waits for `min_frontier`. Without that, it asks the primary whether its tables and columns still have their names, and waits for a later moment only if not.
 A missing name waits for `min_frontier` too. `GRANT` and `REVOKE` do as `CREATE` does.
 
+Another tester who had not written the code found three holes in that, with scripts. It compared identities, which a `RESYNC` changes, so after one every such statement waited for a standby that was down
+(`create-view-waits-for-the-standby-after-any-resync`). It missed renamed labels (`view-made-while-a-standby-lags-has-the-old-labels`). And it was skipped in a later snapshot (`view-made-during-a-new-snapshot-reads-the-old-table`).
+It now compares oids, names and types, and does so in a snapshot too.
+
 **Rejected.** Waiting whenever the source is behind: a view could not be created while a standby is stuck.
 
 **Test.** `RenamedNamesTest.aViewOrAGrantWaitsForAStandbyThatIsBehindOnlyIfItsNamesHaveChanged`. Its first half was seen failing without the fix.
 
-**Cost.** One connection to the primary for a `CREATE` over a source that is behind. If a snapshot has given its tables other identities than their oids, it always waits.
+**Cost.** One connection to the primary for a `CREATE` over a source that is behind.
 
-**Left.** With no `min_frontier`, a view goes by the last known names if the primary doesn't answer, or the source is stopped or in a snapshot. That is as if it had been created before the renaming.
+**Left.** With no `min_frontier`, a view goes by the last known names if the primary doesn't answer, or the source is stopped or in its first snapshot. That is as if it had been created before the renaming.

@@ -6,9 +6,11 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -22,8 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
@@ -137,21 +137,16 @@ public final class PostgresSources {
         }
     }
 
-    /** Whether the primary says that any of these tables, or their columns, have other names there now. False if none answers. */
+    /** Whether the primary says that any of these tables, their columns or their labels have other names there now. False if none answers. */
     public boolean hasAltered(SourceDef source, List<TableDef> tables) {
         for (SourceDef.Server server : source.servers()) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
-                    Set<Names> present =
-                            Schema.first(
-                                            source,
-                                            Publication.describe(session, source.publication())
-                                                    .layout())
-                                    .stream()
-                                    .map(each -> Names.of(each.table()))
-                                    .collect(Collectors.toSet());
-                    return !tables.stream().map(Names::of).allMatch(present::contains);
+                    Layout present =
+                            Publication.describe(session, source.publication()).layout();
+                    return !tables.stream()
+                            .allMatch(table -> present.tables().stream().anyMatch(now -> isAsDefined(table, now)));
                 }
             } catch (SQLException e) {
                 // Another may be the primary by now.
@@ -160,17 +155,22 @@ public final class PostgresSources {
         return false;
     }
 
-    /** What a table and its columns are called, by their identities. */
-    private record Names(long relation, @Nullable String table, Map<Long, String> columns) {
-        static Names of(TableDef table) {
-            return new Names(
-                    table.relation(),
-                    table.upstream() == null ? null : table.upstream().sqlName(),
-                    table.visiblePlaces().stream()
-                            .collect(Collectors.toMap(
-                                    table::columnId,
-                                    place -> table.columns().get(place).name())));
+    /** An enum's labels are part of its type. */
+    private static boolean isAsDefined(TableDef table, Layout.Table now) {
+        Upstream upstream = table.upstream();
+        if (upstream == null || !now.sqlName().equals(upstream.sqlName())) {
+            return false;
         }
+        Upstream.Original original = upstream.original();
+        List<Integer> numbers = now.columns().stream().map(Layout.Column::number).toList();
+        return (original == null
+                        || (original.oid() == now.oid() && original.numbers().equals(numbers)))
+                && table.visibleColumns().stream()
+                        .map(column -> Map.entry(column.name(), column.type()))
+                        .toList()
+                        .equals(now.columns().stream()
+                                .map(column -> Map.entry(column.name(), column.type()))
+                                .toList());
     }
 
     private static boolean isPrimary(Session session) throws SQLException {

@@ -3,6 +3,7 @@ package io.freshet.e2e.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -66,18 +67,25 @@ class RenamedNamesTest {
                         servers,
                         "CREATE TABLE prices (id int PRIMARY KEY, net int); INSERT INTO prices VALUES (1, 0)",
                         "CREATE TABLE staging (id int PRIMARY KEY, net int); INSERT INTO staging VALUES (1, 1)",
+                        "CREATE TYPE tier AS ENUM ('low'); CREATE TABLE tiers (id int PRIMARY KEY, tier tier)",
                         "CREATE TABLE other (id int PRIMARY KEY)");
                 Connection freshet = Following.freshet().connect(1)) {
             String create = "CREATE MATERIALIZED VIEW belated_prices AS SELECT net FROM belated.prices";
             Following.rows(freshet, "SET statement_timeout = '2min'", "TABLE belated.prices");
+            long snapshots = database.snapshots();
+            Following.rows(freshet, "ALTER SOURCE belated RESYNC");
+            TestCluster.await("belated takes a new snapshot", () -> database.snapshots() > snapshots);
+            database.read("TABLE belated.prices");
             servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
-            database.write(SWAP);
+            database.write(SWAP, "ALTER TYPE tier RENAME VALUE 'low' TO 'base'");
             Following.rows(freshet, "CREATE MATERIALIZED VIEW belated_other AS TABLE belated.other");
-            assertThatThrownBy(() -> Following.rows(freshet, "SET statement_timeout = '3s'", create))
-                    .hasMessageContaining("statement timeout");
-            assertThatThrownBy(() ->
-                            Following.rows(freshet, "CREATE ROLE belated", "GRANT SELECT ON belated.prices TO belated"))
-                    .hasMessageContaining("statement timeout");
+            Following.rows(freshet, "CREATE ROLE belated", "SET statement_timeout = '2s'");
+            for (String statement : List.of(
+                    create,
+                    "GRANT SELECT ON belated.prices TO belated",
+                    "CREATE MATERIALIZED VIEW belated_label AS SELECT 'low'::belated.tier")) {
+                assertThatThrownBy(() -> Following.rows(freshet, statement)).hasMessageContaining("statement timeout");
+            }
 
             servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");
             assertThat(Following.rows(freshet, "SET statement_timeout = '2min'", create, "TABLE belated_prices"))

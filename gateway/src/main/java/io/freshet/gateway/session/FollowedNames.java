@@ -11,8 +11,10 @@ import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -21,8 +23,10 @@ import io.freshet.postgres.PostgresSources;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -66,8 +70,8 @@ final class FollowedNames {
                 .toList();
         List<TableDef> tables = define.changes().stream()
                 .flatMap(change -> switch (change) {
-                    case CatalogChange.CreateView create -> tablesOf(create.view());
-                    case CatalogChange.ReplaceView replace -> tablesOf(replace.view());
+                    case CatalogChange.CreateView create -> tablesOf(create.view(), bound);
+                    case CatalogChange.ReplaceView replace -> tablesOf(replace.view(), bound);
                     case CatalogChange.ChangeRole(RoleChange.SetPrivileges grant) ->
                         grant.relations().stream().flatMap(relation -> bound.tableOfRelation(relation).stream());
                     default -> Stream.<TableDef>empty();
@@ -98,8 +102,19 @@ final class FollowedNames {
                 });
     }
 
-    private static Stream<TableDef> tablesOf(ViewDef view) {
-        return view.plan().find(Plan.TableScan.class).stream().map(Plan.TableScan::table);
+    /** Those that it reads, and those that have an enum which it names or takes from another view. */
+    private static Stream<TableDef> tablesOf(ViewDef view, Catalog catalog) {
+        Stream<TableDef> read = view.plan().find(Plan.TableScan.class).stream().map(Plan.TableScan::table);
+        Set<Long> labels = Set.copyOf(ColumnDef.labelIds(view.meanings().stream()
+                .flatMap(reference -> reference.columns().stream())
+                .map(Reference.Column::type)
+                .toList()));
+        return labels.isEmpty()
+                ? read
+                : Stream.concat(
+                        read,
+                        catalog.tables().stream()
+                                .filter(table -> !Collections.disjoint(labels, ColumnDef.labelIds(table.types()))));
     }
 
     /** A source that is behind is waited for only if the session asks for that, or its primary has other names for these tables. */
@@ -112,18 +127,17 @@ final class FollowedNames {
         }
         PostgresSources servers = new PostgresSources(session.cluster.env().config());
         return reach(job, wanted, Long.MIN_VALUE)
-                .thenCompose(_ -> fresh.frontier().has(name) || isWithoutMoments(source)
+                .thenCompose(_ -> fresh.frontier().has(name) || isStopped(source)
                         ? CompletableFuture.completedFuture(false)
                         : job.offload(() -> servers.hasAltered(source, tables)))
                 .thenCompose(
                         altered -> altered ? reach(job, Frontier.of(name, 0), fresh.tickMicros()) : Futures.done());
     }
 
-    /** Its next moment comes after a snapshot, in which views go by their last known names. */
-    private boolean isWithoutMoments(SourceDef source) {
+    /** It may wait for a RESYNC, after which views go by their last known names. */
+    private boolean isStopped(SourceDef source) {
         SourceStatus status = session.cluster.capture(source).status();
-        return status != null
-                && (status.state() == SourceStatus.State.STOPPED || status.state() == SourceStatus.State.SNAPSHOTTING);
+        return status != null && status.state() == SourceStatus.State.STOPPED;
     }
 
     private List<String> followedSources() {
