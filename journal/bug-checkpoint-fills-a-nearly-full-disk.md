@@ -9,4 +9,9 @@ with each of six seeds, all three voters stopped with a full disk.
 
 **Test.** `BigStatementsTest.theCheckpointAfterSuchARefusalDoesNotFillTheDisks`, seen failing without the fix. It was not tried on a real disk.
 
-**Cost.** One look at the free space for each piece.
+**Cost.** One look at the free space for each piece. A checkpoint that doesn't fit is begun again every 30 s.
+
+## Dropping a table freed nothing
+
+A tester who had not written the code found the other side of that check, with `dropped-table-frees-no-room-on-full-disks`. After a `DROP TABLE` on full disks no checkpoint was taken, since the last one would not have fitted twice.
+Only the next frees the last, so writes got `53100` for good. One that is asked for after a drop is now always tried. The test is `DiskUseTest.votersLetGoOfATableThoughTheirDisksHaveNoRoomForItTwice`.

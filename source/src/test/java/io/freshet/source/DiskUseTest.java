@@ -38,6 +38,23 @@ class DiskUseTest {
     }
 
     @Test
+    void votersLetGoOfATableThoughTheirDisksHaveNoRoomForItTwice() {
+        SimulatedSource source = new SimulatedSource(
+                1, SCHEMA, "storage.memory_bytes", 1 << 30, "consensus.disk_reserve_bytes", 16 << 20);
+        for (int id = 0; id < 100; id++) {
+            source.commit("INSERT INTO s.notes VALUES (%d, repeat('ab', 500000))".formatted(id));
+        }
+        source.sim.runFor(Duration.ofSeconds(40));
+        SimulatedSource.VOTERS.forEach(
+                voter -> source.sim.node(voter).disk().setCapacity(used(source, voter) + (180 << 20)));
+        SimulatedSource.position(source.commit("TRUNCATE s.notes"));
+        source.sim.runFor(Duration.ofSeconds(75));
+
+        assertThat(SimulatedSource.VOTERS)
+                .allSatisfy(voter -> assertThat(used(source, voter)).isLessThan(150 << 20));
+    }
+
+    @Test
     void aLogThatWasTakenFromAPeerIsKeptOnlyAsLongAsThere() {
         SimulatedSource source =
                 new SimulatedSource(1, Ledger.SCHEMA, "source.window_bytes", 50_000, "source.retention_seconds", 30);

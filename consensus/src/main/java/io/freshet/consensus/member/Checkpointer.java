@@ -55,6 +55,7 @@ final class Checkpointer {
     private double stretch = 1;
     private long logBytes;
     private @Nullable Timer hold;
+    private Timer retry = () -> {};
     private boolean requested;
     private boolean urgent;
     private boolean paused = true;
@@ -127,9 +128,11 @@ final class Checkpointer {
             return;
         }
         Stretch covered = new Stretch(latest == null ? 0 : latest.position().index(), logBytes);
+        // One that was asked for may be far smaller than the last, and nothing else frees that.
+        boolean isHopeless = !requested && env.disk().freeBytes() < 2 * lastBytes;
         requested = false;
         logBytes = 0;
-        if (env.disk().freeBytes() < 2 * lastBytes) {
+        if (isHopeless) {
             LOG.warn("No checkpoint is taken, because the disk has no room for one. Free some space.");
             return;
         }
@@ -199,7 +202,8 @@ final class Checkpointer {
             }
             if (env.disk().freeBytes() - piece.length < leastFreeBytes) {
                 LOG.warn("A checkpoint is given up, because the disk has no room for it. Free some space.");
-                env.schedule(AFTERMATH, Checkpointer.this::takeOne);
+                retry.cancel();
+                retry = env.schedule(AFTERMATH, Checkpointer.this::takeOne);
                 abandon();
                 return;
             }
