@@ -10,7 +10,8 @@ A missing name waits for `min_frontier` too. `GRANT` and `REVOKE` do as `CREATE`
 
 Another tester who had not written the code found three holes in that, with scripts. It compared identities, which a `RESYNC` changes, so after one every such statement waited for a standby that was down
 (`create-view-waits-for-the-standby-after-any-resync`). It missed renamed labels (`view-made-while-a-standby-lags-has-the-old-labels`). And it was skipped in a later snapshot (`view-made-during-a-new-snapshot-reads-the-old-table`).
-It now compares oids, names and types, and does so in a snapshot too.
+It now compares oids, names and types, and does so in a snapshot too. The same tester found it skipped before a restored source's first moment (`grant-just-after-a-restore-opens-the-old-table`), and a third that a `REVOKE`
+waited for an added column (`revoke-waits-for-a-standby-after-an-added-column`). Grants now look at the table's name alone.
 
 **Rejected.** Waiting whenever the source is behind: a view could not be created while a standby is stuck.
 
@@ -18,4 +19,4 @@ It now compares oids, names and types, and does so in a snapshot too.
 
 **Cost.** One connection to the primary for a `CREATE` over a source that is behind.
 
-**Left.** With no `min_frontier`, a view goes by the last known names if the primary doesn't answer, or the source is stopped or in its first snapshot. That is as if it had been created before the renaming.
+**Left.** With no `min_frontier`, a view goes by the last known names if the primary doesn't answer, or the source is stopped. That is as if it had been created before the renaming.

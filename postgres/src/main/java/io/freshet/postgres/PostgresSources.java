@@ -137,8 +137,12 @@ public final class PostgresSources {
         }
     }
 
-    /** Whether the primary says that any of these tables, their columns or their labels have other names there now. False if none answers. */
-    public boolean hasAltered(SourceDef source, List<TableDef> tables) {
+    /**
+     * Whether the primary says that any of these tables has another name there now. False if none answers.
+     *
+     * @param withColumns whether other columns, types or labels count too
+     */
+    public boolean hasAltered(SourceDef source, List<TableDef> tables, boolean withColumns) {
         for (SourceDef.Server server : source.servers()) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
@@ -146,7 +150,7 @@ public final class PostgresSources {
                     Layout present =
                             Publication.describe(session, source.publication()).layout();
                     return !tables.stream()
-                            .allMatch(table -> present.tables().stream().anyMatch(now -> isAsDefined(table, now)));
+                            .allMatch(table -> present.tables().stream().anyMatch(now -> hasItsName(table, now) && (!withColumns || hasItsColumns(table, now))));
                 }
             } catch (SQLException e) {
                 // Another may be the primary by now.
@@ -155,16 +159,16 @@ public final class PostgresSources {
         return false;
     }
 
+    private static boolean hasItsName(TableDef table, Layout.Table now) {
+        Upstream.Original original = table.original();
+        return now.sqlName().equals(table.sqlName()) && (original == null || original.oid() == now.oid());
+    }
+
     /** An enum's labels are part of its type. */
-    private static boolean isAsDefined(TableDef table, Layout.Table now) {
-        Upstream upstream = table.upstream();
-        if (upstream == null || !now.sqlName().equals(upstream.sqlName())) {
-            return false;
-        }
-        Upstream.Original original = upstream.original();
+    private static boolean hasItsColumns(TableDef table, Layout.Table now) {
+        Upstream.Original original = table.original();
         List<Integer> numbers = now.columns().stream().map(Layout.Column::number).toList();
-        return (original == null
-                        || (original.oid() == now.oid() && original.numbers().equals(numbers)))
+        return (original == null || original.numbers().equals(numbers))
                 && table.visibleColumns().stream()
                         .map(column -> Map.entry(column.name(), column.type()))
                         .toList()

@@ -17,6 +17,7 @@ import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.postgres.PostgresSources;
@@ -63,11 +64,6 @@ final class FollowedNames {
 
     /** A new view or a grant keeps its tables for good. This fails with 42P01, to be planned again, if their names have changed by now. */
     CompletableFuture<Done> checkTables(Job job, Bound.Define define, Catalog bound) {
-        // Before its first moment a source is being copied, which a definition doesn't wait for.
-        List<String> sources = followedSources().stream()
-                .filter(source -> session.cluster.controller().heads().has(source)
-                        || session.settings.minFrontier().has(source))
-                .toList();
         List<TableDef> tables = define.changes().stream()
                 .flatMap(change -> switch (change) {
                     case CatalogChange.CreateView create -> tablesOf(create.view(), bound);
@@ -77,16 +73,17 @@ final class FollowedNames {
                     default -> Stream.<TableDef>empty();
                 })
                 .distinct()
-                .filter(table -> sources.contains(table.source()))
+                .filter(this::mayFollowARenaming)
                 .toList();
         if (tables.isEmpty()) {
             return Futures.done();
         }
+        boolean withColumns = !define.changes().stream().allMatch(CatalogChange.ChangeRole.class::isInstance);
         Map<String, List<TableDef>> bySource =
                 tables.stream().collect(Collectors.groupingBy(TableDef::source, TreeMap::new, Collectors.toList()));
         return job.await(session.cluster.controller().takeMoment())
                 .thenCompose(fresh -> Futures.all(bySource.values().stream()
-                        .map(own -> catchUp(job, own, fresh))
+                        .map(own -> catchUp(job, own, withColumns, fresh))
                         .toList()))
                 .thenApply(_ -> {
                     FollowedTables now = new FollowedTables(session.cluster.catalog());
@@ -100,6 +97,15 @@ final class FollowedNames {
                     }
                     return Done.DONE;
                 });
+    }
+
+    /** A new source's first snapshot goes by names, so a definition needn't wait for it. A restored source's goes by oids. */
+    private boolean mayFollowARenaming(TableDef table) {
+        Upstream.Original original = table.original();
+        return session.cluster.catalog().followed(table.source()).isPresent()
+                && (session.cluster.controller().heads().has(table.source())
+                        || session.settings.minFrontier().has(table.source())
+                        || (original != null && original.witness() != null));
     }
 
     /** Those that it reads, and those that have an enum which it names or takes from another view. */
@@ -118,7 +124,7 @@ final class FollowedNames {
     }
 
     /** A source that is behind is waited for only if the session asks for that, or its primary has other names for these tables. */
-    private CompletableFuture<Done> catchUp(Job job, List<TableDef> tables, Moment fresh) {
+    private CompletableFuture<Done> catchUp(Job job, List<TableDef> tables, boolean withColumns, Moment fresh) {
         String name = tables.getFirst().source();
         Frontier wanted = awaited(List.of(name));
         SourceDef source = session.cluster.catalog().followed(name).orElse(null);
@@ -129,7 +135,7 @@ final class FollowedNames {
         return reach(job, wanted, Long.MIN_VALUE)
                 .thenCompose(_ -> fresh.frontier().has(name) || isStopped(source)
                         ? CompletableFuture.completedFuture(false)
-                        : job.offload(() -> servers.hasAltered(source, tables)))
+                        : job.offload(() -> servers.hasAltered(source, tables, withColumns)))
                 .thenCompose(
                         altered -> altered ? reach(job, Frontier.of(name, 0), fresh.tickMicros()) : Futures.done());
     }
