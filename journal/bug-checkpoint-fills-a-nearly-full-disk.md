@@ -14,4 +14,4 @@ with each of six seeds, all three voters stopped with a full disk.
 ## Dropping a table freed nothing
 
 A tester who had not written the code found the other side of that check, with `dropped-table-frees-no-room-on-full-disks`. After a `DROP TABLE` on full disks no checkpoint was taken, since the last one would not have fitted twice.
-Only the next frees the last, so writes got `53100` for good. One that is asked for after a drop is now always tried. The test is `DiskUseTest.votersLetGoOfATableThoughTheirDisksHaveNoRoomForItTwice`.
+Only the next frees the last, so writes got `53100` for good. One that is asked for after a drop is now always tried. The test is `DiskUseTest.votersLetGoOfATableThoughTheirDisksHaveNoRoomForItTwice`, seen failing without that. The release has this bug too.

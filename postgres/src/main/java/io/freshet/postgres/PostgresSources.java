@@ -150,7 +150,9 @@ public final class PostgresSources {
                     Layout present =
                             Publication.describe(session, source.publication()).layout();
                     return !tables.stream()
-                            .allMatch(table -> present.tables().stream().anyMatch(now -> hasItsName(table, now) && (!withColumns || hasItsColumns(table, now))));
+                            .allMatch(table -> present.tables().stream()
+                                    .anyMatch(now ->
+                                            hasItsName(table, now) && (!withColumns || hasItsColumns(table, now))));
                 }
             } catch (SQLException e) {
                 // Another may be the primary by now.
@@ -167,7 +169,8 @@ public final class PostgresSources {
     /** An enum's labels are part of its type. */
     private static boolean hasItsColumns(TableDef table, Layout.Table now) {
         Upstream.Original original = table.original();
-        List<Integer> numbers = now.columns().stream().map(Layout.Column::number).toList();
+        List<Integer> numbers =
+                now.columns().stream().map(Layout.Column::number).toList();
         return (original == null || original.numbers().equals(numbers))
                 && table.visibleColumns().stream()
                         .map(column -> Map.entry(column.name(), column.type()))

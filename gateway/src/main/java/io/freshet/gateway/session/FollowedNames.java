@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,7 +59,7 @@ final class FollowedNames {
         Frontier wanted = awaited(followedSources());
         boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE)
                 || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
-        return (missing ? reach(job, wanted, Long.MIN_VALUE) : Futures.done())
+        return (missing ? reach(job, wanted) : Futures.done())
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
@@ -132,12 +133,13 @@ final class FollowedNames {
             return Futures.done();
         }
         PostgresSources servers = new PostgresSources(session.cluster.env().config());
-        return reach(job, wanted, Long.MIN_VALUE)
+        return reach(job, wanted)
                 .thenCompose(_ -> fresh.frontier().has(name) || isStopped(source)
                         ? CompletableFuture.completedFuture(false)
                         : job.offload(() -> servers.hasAltered(source, tables, withColumns)))
-                .thenCompose(
-                        altered -> altered ? reach(job, Frontier.of(name, 0), fresh.tickMicros()) : Futures.done());
+                .thenCompose(altered -> altered
+                        ? reach(job, Frontier.of(name, 0), fresh.tickMicros(), () -> isStopped(source))
+                        : Futures.done());
     }
 
     /** It may wait for a RESYNC, after which views go by their last known names. */
@@ -156,17 +158,23 @@ final class FollowedNames {
         return session.settings.minFrontier().restrict(sources);
     }
 
+    private CompletableFuture<Done> reach(Job job, Frontier wanted) {
+        return reach(job, wanted, Long.MIN_VALUE, () -> false);
+    }
+
     /** Waits until each source of the frontier is dropped, or has a moment that covers it and was taken at this tick or later. */
-    private CompletableFuture<Done> reach(Job job, Frontier wanted, long tickMicros) {
+    private CompletableFuture<Done> reach(Job job, Frontier wanted, long tickMicros, BooleanSupplier isFutile) {
         if (wanted.sources().isEmpty()) {
             return Futures.done();
         }
         return Futures.repeat(() -> job.await(session.cluster.controller().takeMoments())
-                .thenCompose(moments -> wanted.restrict(followedSources()).sources().stream()
-                                .allMatch(source -> moments.stream()
-                                        .anyMatch(moment -> moment.frontier().has(source)
-                                                && moment.tickMicros() >= tickMicros
-                                                && moment.frontier().covers(wanted.restrict(List.of(source)))))
+                .thenCompose(moments -> isFutile.getAsBoolean()
+                                || wanted.restrict(followedSources()).sources().stream()
+                                        .allMatch(source -> moments.stream()
+                                                .anyMatch(moment -> moment.frontier()
+                                                                .has(source)
+                                                        && moment.tickMicros() >= tickMicros
+                                                        && moment.frontier().covers(wanted.restrict(List.of(source)))))
                         ? Futures.stop()
                         : Futures.againAfter(job.sleep(RETRY_DELAY))));
     }
