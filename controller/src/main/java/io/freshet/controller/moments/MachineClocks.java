@@ -33,8 +33,21 @@ final class MachineClocks {
         this.env = env;
     }
 
-    /** How far from one time toward another at least half of the machines' clocks are. It is empty until they have been read. */
+    /**
+     * How far from one time toward another most of the machines' clocks are. It is empty until they have been read. A tie
+     * holds a leap back, since one forward can't be undone.
+     */
     OptionalLong bearOut(long fromMicros, long toMicros) {
+        return bearOut(
+                fromMicros, toMicros, toMicros > fromMicros ? Comparator.reverseOrder() : Comparator.naturalOrder());
+    }
+
+    /** A new cluster's first time. There is no earlier one to keep to, so a tie goes to the voters' clocks. */
+    OptionalLong firstTime(long votersMicros) {
+        return bearOut(0, votersMicros, Comparator.naturalOrder());
+    }
+
+    private OptionalLong bearOut(long fromMicros, long toMicros, Comparator<Long> tieWinnerLast) {
         long age = latest == null ? Long.MAX_VALUE : localMicros() - latest.startedMicros;
         if (age > PERIOD_MICROS && !isPolling) {
             new Poll().start();
@@ -42,11 +55,10 @@ final class MachineClocks {
         if (latest == null || age > VALID_MICROS) {
             return OptionalLong.empty();
         }
-        Comparator<Long> leastLeapFirst = toMicros > fromMicros ? Comparator.naturalOrder() : Comparator.reverseOrder();
         List<Long> machines = latest.offsetsByMachine.values().stream()
-                .map(nodes -> median(nodes, leastLeapFirst))
+                .map(nodes -> median(nodes, tieWinnerLast))
                 .toList();
-        long witnessed = machines.isEmpty() ? toMicros : localMicros() + median(machines, leastLeapFirst);
+        long witnessed = machines.isEmpty() ? toMicros : localMicros() + median(machines, tieWinnerLast);
         return OptionalLong.of(Math.clamp(witnessed, Math.min(fromMicros, toMicros), Math.max(fromMicros, toMicros)));
     }
 
@@ -55,7 +67,7 @@ final class MachineClocks {
         return latest != null && 2 * latest.silentOthers <= latest.others.size();
     }
 
-    /** Of two middle values it is the later in this order, so that it takes a majority to overrule the voters. */
+    /** Of two middle values it is the later in this order. */
     private static long median(List<Long> values, Comparator<Long> order) {
         return values.stream().sorted(order).toList().get(values.size() / 2);
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The time that moments are given. A view's time never goes back, and a wild clock looks like one that has been put right. So
- * time keeps the pace of the monotonic clock, and follows a leap of the voters' clocks only as far as half of the machines' clocks
+ * time keeps the pace of the monotonic clock, and follows a leap of the voters' clocks only as far as most machines' clocks
  * bear it out, and only once it has lasted. While no view reads it, it may also be set back.
  */
 public final class MomentClock {
@@ -77,7 +77,7 @@ public final class MomentClock {
         long tick = tickMicros();
         long elapsed = Math.max(tick - readAtTick, 0);
         if (!isSet) {
-            OptionalLong first = clocks.machines().bearOut(0, wall);
+            OptionalLong first = clocks.machines().firstTime(wall);
             if (first.isEmpty()) {
                 return first;
             }
@@ -104,7 +104,7 @@ public final class MomentClock {
         }
         String time = ". now() is at " + Instant.ofEpochSecond(timeMicros / 1_000_000);
         if (isDisputed) {
-            return Watch.CLOCKS + ", which most of the cluster's machines disagree with" + time
+            return Watch.CLOCKS + ", which half or more of the cluster's machines disagree with" + time
                     + ", and keeps its pace";
         }
         return gapMicros < 0

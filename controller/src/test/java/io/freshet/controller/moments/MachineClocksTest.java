@@ -19,7 +19,7 @@ class MachineClocksTest {
     /** The voters share a machine, and each worker has one whose clock is an hour slow. */
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 60"})
-    void itTakesMostOfTheMachinesToOverruleTheVoters(int workers, long minutesHeldBack) {
+    void aTieGoesToTheVotersAtFirstAndHoldsBackALeap(int workers, long minutesHeldBack) {
         ClusterConfig apart = SimClusters.of(List.of(), 0, workers, 0);
         Simulation sim = new Simulation(
                 1,
@@ -37,9 +37,11 @@ class MachineClocksTest {
         Env leader = envs.get("controller-1");
         MachineClocks machines = new MachineClocks(leader);
 
-        assertThat(machines.bearOut(0, leader.wallMicros())).isEmpty();
+        assertThat(machines.firstTime(leader.wallMicros())).isEmpty();
         sim.runFor(Duration.ofMillis(100));
-        long borneOut = machines.bearOut(0, leader.wallMicros()).orElseThrow();
+        long borneOut = machines.firstTime(leader.wallMicros()).orElseThrow();
         assertThat((leader.wallMicros() - borneOut) / 60_000_000).isEqualTo(minutesHeldBack);
+        long leapt = machines.bearOut(1, leader.wallMicros()).orElseThrow();
+        assertThat((leader.wallMicros() - leapt) / 60_000_000).isEqualTo(60);
     }
 }

@@ -97,7 +97,7 @@ class ClockSimulationTest {
 
         long time = time();
         assertThat(trueTime() - time).isBetween(0L, 500_000L);
-        assertThat(waitingFor("overdue")).contains("most of the cluster's machines disagree");
+        assertThat(waitingFor("overdue")).contains("half or more of the cluster's machines disagree");
     }
 
     @Test
