@@ -16,7 +16,7 @@ Scripts: `lasting-clock-leap-leaves-now-behind`, `start-on-a-wild-clock-leaves-n
 - *How long it lasts.* A leap is followed whole once it has lasted 10 s for each hour of its size, and 30 s at least. Only the part that has lasted all that time is followed.
 
 A tester who had not written the code found that a tie held time back: with two machines, one that ran only workers and was an hour slow kept `now()` an hour behind (`one-slow-worker-machine-holds-now-back`).
-It now takes a majority to overrule the voters. So of two machines, the one with most of the voters decides, as before. `MachineClocksTest` was seen failing without that.
+For the first time it now takes a majority to overrule the voters. [Later ties hold a leap back](bug-one-wild-clock-of-two-leaves-now-ahead.md). `MachineClocksTest` was seen failing without that.
 
 **What has no fix.** Take two runs in which every clock of the cluster leaps three hours ahead. In one the leap is true and stays. In the other it is put right after some time *t*.
 Until *t* no node can tell them apart, so it does the same in both. If it has followed by then, the second run's `now()` is ahead and may not go back (P4, P17). If it has not, the first run's is
