@@ -3,6 +3,8 @@ package io.freshet.postgres;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -137,22 +139,26 @@ public final class PostgresSources {
         }
     }
 
-    /**
-     * Whether the primary says that any of these tables has another name there now. False if none answers.
-     *
-     * @param withColumns whether other columns, types or labels count too
-     */
-    public boolean hasAltered(SourceDef source, List<TableDef> tables, boolean withColumns) {
+    /** What a statement takes from a table. */
+    public enum Use {
+        NAME,
+        /** The labels of its columns' enums. */
+        LABELS,
+        /** Its name, and its columns with their types. */
+        COLUMNS
+    }
+
+    /** Whether the primary says that a name which is used so means something else there now. False if none answers. */
+    public boolean hasAltered(SourceDef source, Map<TableDef, Use> uses) {
         for (SourceDef.Server server : source.servers()) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
                     Layout present =
                             Publication.describe(session, source.publication()).layout();
-                    return !tables.stream()
-                            .allMatch(table -> present.tables().stream()
-                                    .anyMatch(now ->
-                                            hasItsName(table, now) && (!withColumns || hasItsColumns(table, now))));
+                    return uses.entrySet().stream()
+                            .anyMatch(use -> present.tables().stream()
+                                    .anyMatch(now -> differs(use.getKey(), use.getValue(), now)));
                 }
             } catch (SQLException e) {
                 // Another may be the primary by now.
@@ -161,9 +167,29 @@ public final class PostgresSources {
         return false;
     }
 
-    private static boolean hasItsName(TableDef table, Layout.Table now) {
+    /** A name that is gone, or that an earlier release didn't keep, can't be taken for another table's. */
+    private static boolean differs(TableDef table, Use use, Layout.Table now) {
         Upstream.Original original = table.original();
-        return now.sqlName().equals(table.sqlName()) && (original == null || original.oid() == now.oid());
+        boolean hasName = now.sqlName().equals(table.sqlName());
+        boolean isAnother = original != null && original.oid() != now.oid();
+        return switch (use) {
+            case NAME -> hasName && isAnother;
+            case COLUMNS -> hasName && (isAnother || !hasItsColumns(table, now));
+            case LABELS ->
+                table.types().stream()
+                        .anyMatch(type -> now.columns().stream().anyMatch(column -> isRelabelled(type, column.type())));
+        };
+    }
+
+    private static boolean isRelabelled(SqlType before, SqlType now) {
+        return before.scalar().detail() instanceof TypeDetail.Enumeration old
+                && now.scalar().detail() instanceof TypeDetail.Enumeration present
+                && old.schema().equals(present.schema())
+                && old.name().equals(present.name())
+                && !present.labels().stream()
+                        .filter(old.labels()::contains)
+                        .toList()
+                        .equals(old.labels());
     }
 
     /** An enum's labels are part of its type. */

@@ -79,7 +79,8 @@ class RenamedNamesTest {
             servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
             database.write(SWAP, "ALTER TYPE tier RENAME VALUE 'low' TO 'base'");
             Following.rows(freshet, "CREATE MATERIALIZED VIEW belated_other AS TABLE belated.other");
-            Following.rows(freshet, "CREATE ROLE belated", "REVOKE SELECT ON belated.tiers FROM belated");
+            Following.rows(freshet, "CREATE ROLE belated", "GRANT SELECT ON belated.tiers TO belated");
+            Following.rows(freshet, "REVOKE SELECT ON ALL TABLES IN SCHEMA belated FROM belated");
             Following.rows(freshet, "SET statement_timeout = '2s'");
             for (String statement : List.of(
                     create,

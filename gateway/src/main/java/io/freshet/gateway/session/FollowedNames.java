@@ -21,18 +21,18 @@ import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.postgres.PostgresSources;
+import io.freshet.postgres.PostgresSources.Use;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps statements from going by names that PostgreSQL has changed. The catalog learns of DDL there only as its log is
@@ -65,30 +65,38 @@ final class FollowedNames {
 
     /** A new view or a grant keeps its tables for good. This fails with 42P01, to be planned again, if their names have changed by now. */
     CompletableFuture<Done> checkTables(Job job, Bound.Define define, Catalog bound) {
-        List<TableDef> tables = define.changes().stream()
-                .flatMap(change -> switch (change) {
-                    case CatalogChange.CreateView create -> tablesOf(create.view(), bound);
-                    case CatalogChange.ReplaceView replace -> tablesOf(replace.view(), bound);
-                    case CatalogChange.ChangeRole(RoleChange.SetPrivileges grant) ->
-                        grant.relations().stream().flatMap(relation -> bound.tableOfRelation(relation).stream());
-                    default -> Stream.<TableDef>empty();
-                })
-                .distinct()
-                .filter(this::mayFollowARenaming)
-                .toList();
-        if (tables.isEmpty()) {
+        Map<TableDef, Use> uses = new LinkedHashMap<>();
+        boolean revokes = false;
+        for (CatalogChange change : define.changes()) {
+            switch (change) {
+                case CatalogChange.CreateView create -> addUses(create.view(), bound, uses);
+                case CatalogChange.ReplaceView replace -> addUses(replace.view(), bound, uses);
+                case CatalogChange.ChangeRole(RoleChange.SetPrivileges grant) -> {
+                    revokes = !grant.granted();
+                    grant.relations().stream()
+                            .flatMap(relation -> bound.tableOfRelation(relation).stream())
+                            .forEach(table -> uses.put(table, Use.NAME));
+                }
+                default -> {}
+            }
+        }
+        uses.keySet().removeIf(table -> !mayFollowARenaming(table));
+        if (uses.isEmpty()) {
             return Futures.done();
         }
-        boolean withColumns = !define.changes().stream().allMatch(CatalogChange.ChangeRole.class::isInstance);
-        Map<String, List<TableDef>> bySource =
-                tables.stream().collect(Collectors.groupingBy(TableDef::source, TreeMap::new, Collectors.toList()));
+        // Taking access away never waits for a source. It ends what the name gives here and now.
+        Map<String, Map<TableDef, Use>> awaited = new TreeMap<>();
+        if (!revokes) {
+            uses.forEach((table, use) -> awaited.computeIfAbsent(table.source(), _ -> new LinkedHashMap<>())
+                    .put(table, use));
+        }
         return job.await(session.cluster.controller().takeMoment())
-                .thenCompose(fresh -> Futures.all(bySource.values().stream()
-                        .map(own -> catchUp(job, own, withColumns, fresh))
+                .thenCompose(fresh -> Futures.all(awaited.entrySet().stream()
+                        .map(own -> catchUp(job, own.getKey(), own.getValue(), fresh))
                         .toList()))
                 .thenApply(_ -> {
                     FollowedTables now = new FollowedTables(session.cluster.catalog());
-                    for (TableDef table : tables) {
+                    for (TableDef table : uses.keySet()) {
                         if (now.isAltered(table)) {
                             throw new SqlException(
                                     SqlState.UNDEFINED_TABLE,
@@ -109,24 +117,22 @@ final class FollowedNames {
                         || (original != null && original.witness() != null));
     }
 
-    /** Those that it reads, and those that have an enum which it names or takes from another view. */
-    private static Stream<TableDef> tablesOf(ViewDef view, Catalog catalog) {
-        Stream<TableDef> read = view.plan().find(Plan.TableScan.class).stream().map(Plan.TableScan::table);
+    /** It uses the tables that it reads, and those that have an enum which it names or takes from another view. */
+    private static void addUses(ViewDef view, Catalog catalog, Map<TableDef, Use> uses) {
+        view.plan().find(Plan.TableScan.class).forEach(scan -> uses.put(scan.table(), Use.COLUMNS));
         Set<Long> labels = Set.copyOf(ColumnDef.labelIds(view.meanings().stream()
                 .flatMap(reference -> reference.columns().stream())
                 .map(Reference.Column::type)
                 .toList()));
-        return labels.isEmpty()
-                ? read
-                : Stream.concat(
-                        read,
-                        catalog.tables().stream()
-                                .filter(table -> !Collections.disjoint(labels, ColumnDef.labelIds(table.types()))));
+        if (!labels.isEmpty()) {
+            catalog.tables().stream()
+                    .filter(table -> !Collections.disjoint(labels, ColumnDef.labelIds(table.types())))
+                    .forEach(table -> uses.putIfAbsent(table, Use.LABELS));
+        }
     }
 
     /** A source that is behind is waited for only if the session asks for that, or its primary has other names for these tables. */
-    private CompletableFuture<Done> catchUp(Job job, List<TableDef> tables, boolean withColumns, Moment fresh) {
-        String name = tables.getFirst().source();
+    private CompletableFuture<Done> catchUp(Job job, String name, Map<TableDef, Use> uses, Moment fresh) {
         Frontier wanted = awaited(List.of(name));
         SourceDef source = session.cluster.catalog().followed(name).orElse(null);
         if (source == null || (fresh.frontier().has(name) && fresh.frontier().covers(wanted))) {
@@ -136,7 +142,7 @@ final class FollowedNames {
         return reach(job, wanted)
                 .thenCompose(_ -> fresh.frontier().has(name) || isStopped(source)
                         ? CompletableFuture.completedFuture(false)
-                        : job.offload(() -> servers.hasAltered(source, tables, withColumns)))
+                        : job.offload(() -> servers.hasAltered(source, uses)))
                 .thenCompose(altered -> altered
                         ? reach(job, Frontier.of(name, 0), fresh.tickMicros(), () -> isStopped(source))
                         : Futures.done());
