@@ -8,7 +8,7 @@ and three views showed other rows with no error.
 **Fix.** The catalog keeps each table's oid, its columns' numbers, and the salt that labels' identities were made with. Oids mean nothing in another database, so it also keeps the server's system identifier and the database's oid.
 If those are the same, everything is matched as a ledger would match it. A database that was loaded from a dump is still matched by name.
 
-A database that is taken back can give an oid to another table. So the transaction that made each table is kept too, from the row of a system column, which no DDL alters.
+A database that is taken back can give an oid to another table. So the transaction that made each table is kept too, as its birth.
 
 To go without the system identifier was weighed on paper. A dump that is loaded into a new cluster can give one table another's oid and transaction.
 
@@ -33,6 +33,21 @@ The same tester showed that (`restore-misses-a-rewind-whose-log-is-recycled`). T
 would bring the first bug back for any backup that is a few checkpoints old.
 
 If `pg_control_system()` has been revoked from the source's role, names are all that there is.
+
+## A grant on a system column
+
+**How it showed.** A tester who had not written the code granted `SELECT (id, ctid)` on one table between a backup and its restore (`restore-after-a-grant-on-ctid-loses-labels-and-grants`).
+A role lost its grant on that table, and after a swap of labels a view of another table had the wrong row.
+
+**Cause.** The birth was the `xmin` of `ctid`'s row in `pg_attribute`, which a column grant rewrites. The table passed for another with the same oid, so the whole source got a new salt.
+
+**Fix.** The birth comes from the row of `pg_depend` that ties the table's row type to it.
+
+**Test.** `BirthTest` runs 19 changes on a real server: grants, renamings, moves, rewrites and a `VACUUM FULL` of `pg_depend`. It was seen failing at the grant without the fix. The script passes.
+
+**Cost.** None: one look-up replaces another. Both rows are written when the table is made, so stored births still match, unless such a grant came before them. No release has stored any.
+
+**Left, by reading.** If an oid really has passed to another table, the whole source still gets a new salt, and its labels go by their names.
 
 ## Backups of earlier releases
 

@@ -46,7 +46,8 @@ record CatalogRows(Session session) {
                    reltablespace,
                    ARRAY(SELECT a.attname::text FROM pg_constraint k JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
                          WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable ORDER BY attnum),
-                   (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1)
+                   (SELECT xmin FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = c.reltype
+                      AND refclassid = 'pg_class'::regclass AND deptype = 'i')
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (%s)""";
 
     private static final String COLUMNS = """
@@ -109,7 +110,7 @@ record CatalogRows(Session session) {
     /**
      * @param key the columns of its replica identity's index, or else of its primary key
      * @param primaryKey those of its primary key, if that is checked at once
-     * @param birth the stamp of a system column, which no DDL alters
+     * @param birth the stamp of its row type's dependency on it, which no DDL alters
      */
     record TableRow(
             long oid,
