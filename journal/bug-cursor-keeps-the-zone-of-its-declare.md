@@ -13,6 +13,11 @@ Running the query again was considered and dropped: outside a snapshot it would 
 for a sort, and now goes by the text. It refused filters on `extract(epoch ...)` and `AT TIME ZONE`, whose plans now name no zone that has no part in them. And a cursor `WITH HOLD`
 kept the old value of `current_setting`, as it always had. That is now refused if the setting, named by a constant, has changed by the first fetch or the commit.
 
+**What the second version missed.** A tester who had not written the code found that going by the outermost `ORDER BY` gave the later zone to the rest of a sorted subquery, `WITH` query or `DISTINCT ON`,
+in 30 of 30 queries (`cursor-over-a-sorted-subquery-takes-a-later-zone`). PostgreSQL had computed those rows at the first fetch. Whether it does depends on its plan, so such a fetch is now refused: after a first row, if the results depend on the zone,
+and something is computed in or under an inner sort, a `DISTINCT`, a `WITH` query, or a subquery that is joined or grouped. That also refuses some that PostgreSQL computes row by row.
+The test of these refusals was not run without the fix.
+
 **Test.** `CursorZoneTest`, which compares with PostgreSQL 18, and failed before.
 
 **Cost.** Such a cursor is compiled twice, and its rows are wider. The fetch gives `0A000` if the zone has a part in which rows there are or in their order, or in a subquery's result, or in one with a condition over an aggregate or a window.

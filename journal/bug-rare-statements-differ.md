@@ -18,6 +18,9 @@ That fix also broke windows, which the random queries lacked: a tester who had n
 and divided by the other. Freshet partitions by the key that is written. The tester also found that PostgreSQL's subqueries read the first of two such keys, where Freshet's read the column that they name. That was not tried.
 Both are open, as `keys-that-simplify-alike`. Of 1,800 random queries with windows, 34 failed in PostgreSQL, and 24 had other rows, all with two such keys.
 
+A tester who had not written the code also found that a window with a `RANGE` offset doesn't see the NULL of a key that simplifies to a constant. By reading, `Windows.byValue` leaves an item with no columns as it is.
+No fix was tried: it finds the item in the frame's edges by equality, which can't tell a constant item from an equal offset. The case is in the same open script.
+
 **Test.** Lines of `writes.sql`, `answers.sql` and `sessions.sql`, and `PostgresEvidenceTest.aPrimaryKeyThatIsNotTheIdentityDeterminesTheOtherColumnsWhileItLasts`. Each file, and that test, failed before. Both scripts pass.
 
 **Cost.** One more stored field, and one more parameter for each row of a write from a query.

@@ -7,3 +7,6 @@ SELECT p = true, (SELECT p::text) FROM a.g GROUP BY GROUPING SETS (p, p = true) 
 
 -- PostgreSQL 18.6 gives 1 1 1 2 2, which fits neither key.
 SELECT count(*) OVER (PARTITION BY p = true) FROM a.g GROUP BY ROLLUP (p, p = true) ORDER BY 1;
+
+-- A RANGE offset hides the NULL of a key that simplifies to a constant. PostgreSQL gives 1 2, and Freshet 1 1.
+SELECT rank() OVER (ORDER BY coalesce(2, id) RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM a.g GROUP BY ROLLUP (coalesce(2, id)) ORDER BY 1;

@@ -27,6 +27,8 @@ class CursorZoneTest {
             "SELECT row_number() OVER (ORDER BY id), to_timestamp(id)::date FROM orders.wire",
             "SELECT 1 FROM orders.wire WHERE extract(epoch FROM to_timestamp(id)) > 0",
             "SELECT 1 FROM orders.wire WHERE (to_timestamp(id) AT TIME ZONE 'UTC')::date > '1960-01-01'",
+            "SELECT to_timestamp(id)::date FROM (SELECT * FROM orders.wire ORDER BY -id) s",
+            "SELECT * FROM (SELECT -id FROM orders.wire ORDER BY -id) s",
             "SELECT note FROM orders.wire ORDER BY id");
 
     @TestFactory
@@ -54,6 +56,22 @@ class CursorZoneTest {
 
             client.run("CLOSE c", "BEGIN", hold, TOKYO, "COMMIT");
             assertThat(client.error(FETCH)).isEqualTo("0A000");
+        }
+    }
+
+    @Test
+    void rowsThatPostgresMayHaveComputedAheadAreRefusedOnlyAfterAFetch() throws SQLException {
+        String days = "to_timestamp(g)::date FROM generate_series(1, 3) g";
+        try (Client client = Client.of(1)) {
+            for (String query : List.of(
+                    "SELECT * FROM (SELECT %s ORDER BY -g) s",
+                    "WITH w AS (SELECT %s ORDER BY -g) SELECT * FROM w", "SELECT DISTINCT ON (-g) %s")) {
+                client.run("BEGIN", LIMA, DECLARE.formatted(query.formatted(days)), TOKYO);
+                assertThat(client.value(FETCH)).as(query).isEqualTo("1970-01-01");
+                client.run(LIMA);
+                assertThat(client.error(FETCH)).as(query).isEqualTo("0A000");
+                client.run("ROLLBACK");
+            }
         }
     }
 

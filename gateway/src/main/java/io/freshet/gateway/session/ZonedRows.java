@@ -9,10 +9,9 @@ import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Computed;
 import io.freshet.gateway.statement.OpenQuery;
 import io.freshet.gateway.statement.Planned;
-import io.freshet.sql.ast.Query;
-import io.freshet.sql.ast.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +62,7 @@ final class ZonedRows {
 
     private CompletableFuture<Done> move(Job job, Planned moved, RowCursor rows) {
         OpenQuery before = query;
-        boolean computed = rows.taken() > 0 && sorts(statement.syntax());
+        Computed computed = rows.taken() > 0 ? Computed.afterFirstRow(statement.syntax()) : Computed.NONE;
         return job.evaluate(() -> before.conversionTo(moved, computed).stream()
                         .map(Evaluator::compile)
                         .toList())
@@ -72,13 +71,6 @@ final class ZonedRows {
                     query = new OpenQuery(moved, before.kept());
                     return Done.DONE;
                 });
-    }
-
-    /** The plan's order doesn't tell, since it may only be the one in which PostgreSQL happens to give the rows. */
-    private static boolean sorts(Statement syntax) {
-        return (syntax instanceof Statement.DeclareCursor cursor ? cursor.rows() : syntax)
-                        instanceof Statement.Select(Query written)
-                && !written.order().isEmpty();
     }
 
     private void convert(RowCursor rows, List<Evaluator> conversion) {

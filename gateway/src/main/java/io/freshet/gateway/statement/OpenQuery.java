@@ -61,21 +61,21 @@ public record OpenQuery(Planned planned, List<Expr.Column> kept) {
 
     /**
      * What makes each row that is left one of the other zone, or nothing if it stays. It fails with 0A000 if that would take
-     * the query's inputs.
+     * the query's inputs, or if the rows' zone depends on PostgreSQL's plan.
      *
      * @param moved the same statement, planned in that zone
-     * @param computed whether PostgreSQL has all the rows by now, as after it has sorted them
      */
-    public List<Expr> conversionTo(Planned moved, boolean computed) {
+    public List<Expr> conversionTo(Planned moved, Computed computed) {
         Bound.Select old = planned.query().select();
         Bound.Select next = moved.query().select();
-        if (computed) {
+        if (computed == Computed.ALL) {
             return List.of();
         }
         require(planned.prepared().sessionCalls().equals(moved.prepared().sessionCalls()));
         if (old.equals(next)) {
             return List.of();
         }
+        require(computed == Computed.NONE);
         if (!(old.plan() instanceof Plan.Project(Plan input, List<Expr> early)
                 && next.plan() instanceof Plan.Project(Plan nextInput, List<Expr> late))) {
             throw refusal();
