@@ -10,6 +10,8 @@ Lumen at full size, steady, for 30 s after 30 s of warming up. Each commit took 
 | `6086a119` beside it | 15.6, 15.5, 16.0 | 110, 71, 84 | 275, 122, 205 |
 | `00ad7365`: also the testers' finds | 16.0, 16.4, 16.3 | 76, 136, 96 | 164, 516, 196 |
 | `6086a119` beside it | 15.3, 15.4, 15.7 | 80, 77, 75 | 180, 144, 146 |
+| `86fa356d`: also the later finds | 16.4, 15.9, 15.5 | 138, 77, 71 | 331, 224, 180 |
+| `6086a119` beside it | 16.1, 15.5, 15.1 | 136, 74, 71 | 267, 167, 195 |
 
-The medians of the cores are 3%, 2% and 6% above the release's. The last is outside the spread of its own runs, and the gateways have the largest part of it. No answer was wrong. The three runs with a p99
+The medians of the cores are 3%, 2%, 6% and 2% above the release's. The third is outside the spread of its own runs, and the gateways have the largest part of it. No answer was wrong. The five runs with a p99
 over 100 ms had a busy host, but the one with 96 ms did not, and is unexplained. [The fault scenarios](bug-time-limits-at-full-load.md) were not timed beside the release. What each fix costs in availability or formats is in its own `bug-` file.

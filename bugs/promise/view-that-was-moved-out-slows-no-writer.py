@@ -1,7 +1,7 @@
 """Writers that outrun a view are not slowed if the view has been moved out of its group.
 
 Promise: P93, "Writers that outrun a view are slowed until it is level".
-Steps: a costly view shares a group with a cheap one. One writer inserts half as much again as the costly one can take, for 90 s.
+Steps: a costly view shares a group with a cheap one. One writer speeds up until the costly one is 2 s behind, and keeps that rate for 70 s.
 Expected: the writer is slowed, or the view keeps up. Got: it is moved out, and falls ever further behind at the writer's full rate.
 """
 
@@ -25,13 +25,8 @@ def insert():
     db.execute(f"INSERT INTO a.t SELECT generate_series({first}, {first + BATCH - 1})")
 
 
-def seconds_for_a_batch():
-    began = time.monotonic()
-    for _ in range(5):
-        insert()
-    db.execute(f"SET freshet.min_frontier = '{db.info.parameter_status('freshet.last_commit')}'")
-    db.execute("SELECT * FROM slow")
-    return (time.monotonic() - began) / 5
+def state():
+    return db.execute("SELECT lag_ms, waiting_for FROM freshet.views WHERE name = 'slow'").fetchone()
 
 
 def share_of_the_rate(seconds):
@@ -44,10 +39,14 @@ def share_of_the_rate(seconds):
     return batches * pause / seconds
 
 
-pause = min(seconds_for_a_batch() for _ in range(5)) / 1.5
-share_of_the_rate(70)
+pause = 0.1
+while state()[0] < 2000 and pause > 0.005:
+    pause /= 1.5
+    share_of_the_rate(8)
+share_of_the_rate(50)
 share = share_of_the_rate(20)
-lag, reason = db.execute("SELECT lag_ms, waiting_for FROM freshet.views WHERE name = 'slow'").fetchone()
+lag, reason = state()
 verdict(
-    share < 0.7 or lag < 10_000, f"the writer kept {share:.0%} of its rate, and the view is {lag} ms behind: {reason}"
+    "moved out" not in str(reason) or share < 0.7 or lag < 10_000,
+    f"the writer kept {share:.0%} of its rate, and the view is {lag} ms behind: {reason}",
 )
