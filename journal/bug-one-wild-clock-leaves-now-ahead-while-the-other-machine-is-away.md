@@ -6,4 +6,6 @@ Script: `hang/one-wild-clock-leaves-now-ahead-while-the-other-machine-is-away`. 
 
 **Cause.** `MachineClocks.bearOut` counts only the machines that answer, and `MomentClock.advance` doesn't ask whether enough did.
 
+The same tester showed that the tie at a cluster's founding, which goes to the voters on purpose, does it too (`hang/one-wild-clock-of-two-at-founding-leaves-now-ahead`).
+
 **Tried.** Nothing yet.

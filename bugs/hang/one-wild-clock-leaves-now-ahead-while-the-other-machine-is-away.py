@@ -79,7 +79,11 @@ insert = "INSERT INTO a.loads VALUES (1, now() + interval '30 minutes') ON CONFL
 assert until(lambda: attempt(db, insert) == [], 60)
 db.execute("CREATE MATERIALIZED VIEW overdue AS SELECT id FROM a.loads WHERE due < now()")
 assert attempt(db, "SELECT * FROM overdue") == []
-workers = [p for p, n in zip(running, sorted(nodes, key=lambda n: n["role"] != "worker")) if n["role"] == "worker"]
+workers = [
+    p
+    for p, n in zip(running, sorted(nodes, key=lambda n: n["role"] != "worker"), strict=False)
+    if n["role"] == "worker"
+]
 if not os.environ.get("CONTROL"):
     for worker in workers:
         worker.send_signal(signal.SIGSTOP)
