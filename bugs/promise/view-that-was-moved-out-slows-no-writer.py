@@ -47,6 +47,6 @@ share_of_the_rate(50)
 share = share_of_the_rate(20)
 lag, reason = state()
 verdict(
-    "can't keep up" not in str(reason) or share < 0.95,
+    lag < 5000 or share < 0.95,
     f"the writer kept {share:.0%} of its rate, and the view is {lag} ms behind: {reason}",
 )
