@@ -57,6 +57,7 @@ final class SqlClient {
     private final SqlGateways gateways;
     private final @Nullable String home;
     private @Nullable Connection connection;
+    private int longestMillis = 20_000;
 
     SqlClient(Simulation sim, SqlGateways gateways) {
         this(sim, gateways, null);
@@ -71,6 +72,12 @@ final class SqlClient {
     /** For a script: a client that keeps to one gateway, and sets no timeout. */
     static SqlClient patient(Simulation sim, SqlGateways gateways, String gateway) {
         return new SqlClient(sim, gateways, gateway);
+    }
+
+    /** Lets it wait this long for an answer. */
+    SqlClient waiting(Duration longest) {
+        longestMillis = (int) longest.toMillis();
+        return this;
     }
 
     Answer run(String sql) {
@@ -142,7 +149,7 @@ final class SqlClient {
             answer = new Answer(null, "", null);
             socket.send(message);
             int patienceMillis =
-                    home == null && sim.random().nextInt(3) == 0 ? sim.random().nextInt(1000) : 20_000;
+                    home == null && sim.random().nextInt(3) == 0 ? sim.random().nextInt(1000) : longestMillis;
             watch(++requests, sim.elapsed().plusMillis(patienceMillis));
         }
 

@@ -99,15 +99,32 @@ class StoppedViewSimulationTest {
     }
 
     @Test
-    void aReadThatNeedsALaterFrontierOfOneThatIsShownFails() {
-        for (String before : List.of("SET freshet.min_frontier = 'a:1000'", "BEGIN READ ONLY")) {
-            assertThat(ask("SET statement_timeout = '3s'; " + before + "; " + COUNT)
-                            .state())
-                    .as(before)
-                    .isEqualTo("54000");
-        }
+    void aReadThatWaitsForALaterFrontierOfOneThatIsShownGoesOnWaiting() {
+        assertThat(ask("SET statement_timeout = '3s'; SET freshet.min_frontier = 'a:1000'; " + COUNT)
+                        .state())
+                .isEqualTo("57014");
         assertThat(ask("SET freshet.min_frontier = 'a:1,b:1000'; " + COUNT).value())
                 .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COUNT, "SELECT count(*) FROM crossed, a.ids"})
+    void minFrontierWaitsThroughTriesThatFail(String read) {
+        String commit = sql.run("BEGIN; INSERT INTO a.ids VALUES (0); COMMIT; SHOW freshet.last_commit");
+        assertThat(askAndWait("SET statement_timeout = '50s'; SET freshet.min_frontier = '" + commit + "'; " + read)
+                        .state())
+                .isEqualTo("57014");
+    }
+
+    @Test
+    void aReadAtAMomentWaitsForOneThatWillGoOn() {
+        sql.run("DELETE FROM a.ids WHERE id > 2");
+        assertThat(askAndWait("SELECT count(*) FROM crossed, a.ids").value()).isEqualTo("128");
+    }
+
+    @Test
+    void aReadAtAMomentFailsOnceAnotherTryHasStopped() {
+        assertThat(askAndWait("BEGIN READ ONLY; " + COUNT).state()).isEqualTo("54000");
     }
 
     @ParameterizedTest
@@ -136,8 +153,16 @@ class StoppedViewSimulationTest {
     }
 
     private SqlClient.Answer ask(String query) {
-        return SqlClient.patient(sim, sql, sim.config().names(Role.GATEWAY).getFirst())
-                .run(query);
+        return client().run(query);
+    }
+
+    /** Waits for longer than the view rests between two tries. */
+    private SqlClient.Answer askAndWait(String query) {
+        return client().waiting(ofSeconds(55)).run(query);
+    }
+
+    private SqlClient client() {
+        return SqlClient.patient(sim, sql, sim.config().names(Role.GATEWAY).getFirst());
     }
 
     private List<SimNode> nodes(Role role) {

@@ -10,38 +10,74 @@ import io.freshet.store.ViewStatus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Fails one loop's reads of views that are stopped at a limit and have nothing new enough to show, which could wait for ever. */
+/** Fails one loop's reads of views that are stopped at a limit and have nothing to show, which could wait for ever. */
 public final class StoppedReads {
     private static final Duration PERIOD = Duration.ofMillis(500);
 
     private final Cluster cluster;
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
 
-    /** The reads that could be shown nothing at the last look. It takes two, since a shard shows nothing while it opens. */
+    /** The views that had nothing to show at the last look. It takes two, since a shard shows nothing while it opens. */
     private Set<Long> suspects = Set.of();
 
     private boolean isLooking;
     private long reads;
 
-    private record Waiting(ViewDef view, Frontier atLeast, CompletableFuture<?> read) {}
+    private static final class Waiting {
+        final ViewDef view;
+        private final CompletableFuture<?> read;
+        private final @Nullable Frontier moment;
+        private boolean wasStopped;
+        private int stops;
+
+        Waiting(ViewDef view, @Nullable Frontier moment, CompletableFuture<?> read) {
+            this.view = view;
+            this.moment = moment;
+            this.read = read;
+        }
+
+        void notice(boolean isStopped) {
+            if (isStopped && !wasStopped) {
+                stops++;
+            }
+            wasStopped = isStopped;
+        }
+
+        /** Only the second stop ends a try that began after the read, and so knew of all that its moment holds. */
+        boolean givesUpAt(Moment published) {
+            return moment != null && stops > 1 && !published.frontier().covers(moment);
+        }
+
+        void fail(ViewDef present, String breakage) {
+            read.completeExceptionally(new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "view \"" + present.name() + "\" is stopped, and can't be read: it needs " + breakage));
+        }
+    }
 
     StoppedReads(Cluster cluster) {
         this.cluster = cluster;
     }
 
+    /** Returns the read, which must complete on the loop, and fails it if its view turns out to be such a one. */
+    public <T> CompletableFuture<T> watch(ViewDef view, CompletableFuture<T> read) {
+        return watch(view, null, read);
+    }
+
     /**
-     * Returns the read, which must complete on the loop, and fails it if its view turns out to be such a one.
+     * Likewise, and also fails it if the view is tried again and stops short of the read's moment.
      *
-     * @param atLeast the frontier that it waits for
+     * @param moment null if the read has none, or if {@code freshet.min_frontier} tells it to wait however long it takes
      */
-    public <T> CompletableFuture<T> watch(ViewDef view, Frontier atLeast, CompletableFuture<T> read) {
+    public <T> CompletableFuture<T> watch(ViewDef view, @Nullable Frontier moment, CompletableFuture<T> read) {
         long number = reads++;
-        waiting.put(number, new Waiting(view, atLeast, read));
+        waiting.put(number, new Waiting(view, moment, read));
         Futures.onDone(read, () -> waiting.remove(number));
         if (!isLooking) {
             lookAgain();
@@ -68,18 +104,25 @@ public final class StoppedReads {
 
     private void judge(Map<Long, ViewStatus> statuses) {
         Set<Long> blank = new HashSet<>();
-        new LinkedHashMap<>(waiting).forEach((number, each) -> {
+        for (Waiting each : List.copyOf(waiting.values())) {
             ViewDef view = present(each.view);
             String breakage = breakage(view);
-            if (breakage != null && showsNothing(view, each.atLeast, statuses.get(view.id()))) {
-                blank.add(number);
-                if (suspects.contains(number)) {
-                    each.read.completeExceptionally(new SqlException(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "view \"" + view.name() + "\" is stopped, and can't be read: it needs " + breakage));
-                }
+            each.notice(breakage != null);
+            ViewStatus status = statuses.get(view.id());
+            // A shard that has not answered may have something.
+            if (breakage == null || status == null) {
+                continue;
             }
-        });
+            Moment published = status.published();
+            if (published == null || !view.isShownAt(published)) {
+                blank.add(view.id());
+                if (suspects.contains(view.id())) {
+                    each.fail(view, breakage);
+                }
+            } else if (each.givesUpAt(published)) {
+                each.fail(view, breakage);
+            }
+        }
         suspects = blank;
         lookAgain();
     }
@@ -90,16 +133,5 @@ public final class StoppedReads {
 
     private @Nullable String breakage(ViewDef view) {
         return cluster.controller().breakage(view.id());
-    }
-
-    /** A shard that has not answered may have something. */
-    private static boolean showsNothing(ViewDef view, Frontier atLeast, @Nullable ViewStatus status) {
-        if (status == null) {
-            return false;
-        }
-        Moment published = status.published();
-        return published == null
-                || !view.isShownAt(published)
-                || !published.frontier().covers(atLeast);
     }
 }

@@ -1,6 +1,5 @@
 package io.freshet.gateway.http;
 
-import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.value.JsonText;
 import io.freshet.gateway.async.Done;
@@ -41,13 +40,14 @@ final class ViewRoutes {
                         job,
                         () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user)
                                 .thenCompose(request -> {
-                                    Frontier atLeast = cluster.minFrontier(request.settings());
                                     CompletableFuture<ViewRows> read = cluster.stoppedReads()
                                             .watch(
                                                     request.view(),
-                                                    atLeast,
                                                     job.await(cluster.mirror()
-                                                            .read(request.view(), request.filter(), atLeast)));
+                                                            .read(
+                                                                    request.view(),
+                                                                    request.filter(),
+                                                                    cluster.minFrontier(request.settings()))));
                                     return cluster.failingRows()
                                             .name(job, user, List.of(request.view()), read)
                                             .thenApply(rows -> new Contents(request.view(), rows));

@@ -18,6 +18,7 @@ import io.freshet.mirror.ViewRows;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
+import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -184,11 +185,17 @@ final class InputReader {
                 .thenCompose(filter -> cluster.stoppedReads()
                         .watch(
                                 input.view(),
-                                at == null ? scope.minFrontier() : at.moment().frontier(),
+                                at == null || isToldToWait(input.view())
+                                        ? null
+                                        : at.moment().frontier(),
                                 job.await(
                                         at == null
                                                 ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
                                                 : at.pin().read(input.view(), filter, top))));
+    }
+
+    private boolean isToldToWait(ViewDef view) {
+        return view.sources().stream().anyMatch(scope.minFrontier()::has);
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {

@@ -84,7 +84,7 @@ public final class Feed implements AutoCloseable {
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
         this.spokeAt = noticedAt;
         this.subscription = cluster.mirror().subscribe(request, () -> onReady.accept(this));
-        var _ = cluster.stoppedReads().watch(view, request.atLeast(), begun).exceptionally(refusal -> {
+        var _ = cluster.stoppedReads().watch(view, begun).exceptionally(refusal -> {
             end(Futures.toError(refusal).toException());
             return Done.DONE;
         });
