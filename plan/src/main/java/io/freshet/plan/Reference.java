@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns those that the query could see, in the order of {@code *}
  * @param sqlName the {@link Upstream#sqlName} of a followed table that had this name, if it is known
+ * @param lost true once it can't be told which table or columns it means, or else null
  */
 public record Reference(
         String schema,
         String name,
         long relation,
         List<Column> columns,
-        @Nullable String sqlName) {
+        @Nullable String sqlName,
+        @Nullable Boolean lost) {
     /**
      * One column under the name that the query knows.
      *
@@ -29,16 +32,25 @@ public record Reference(
 
     /** To anything but a followed table. */
     public Reference(String schema, String name, long relation, List<Column> columns) {
-        this(schema, name, relation, columns, null);
+        this(schema, name, relation, columns, null, null);
     }
 
     public Reference with(long otherRelation, List<Column> otherColumns) {
-        return new Reference(schema, name, otherRelation, otherColumns, sqlName);
+        return new Reference(schema, name, otherRelation, otherColumns, sqlName, lost);
+    }
+
+    /** Lost, if it needs a table or column with one of these identities. */
+    public Reference without(Set<Long> identities) {
+        return identities.contains(relation)
+                        || columns.stream().anyMatch(column -> column.needed() && identities.contains(column.id()))
+                ? new Reference(schema, name, relation, columns, sqlName, true)
+                : this;
     }
 
     /** Now that it has been found to mean this table. */
     public Reference to(TableDef table, long identity, List<Column> found) {
-        return new Reference(schema, name, identity, found, table.name().equals(name) ? table.sqlName() : sqlName);
+        return new Reference(
+                schema, name, identity, found, table.name().equals(name) ? table.sqlName() : sqlName, lost);
     }
 
     /** Those of a plan that is as the binder made it. */
@@ -49,7 +61,8 @@ public record Reference(
                 List<Column> columns = table.visiblePlaces().stream()
                         .map(place -> column(table.columns().get(place), table.columnId(place), needed.get(place)))
                         .toList();
-                references.add(new Reference(table.source(), table.name(), table.relation(), columns, table.sqlName()));
+                references.add(
+                        new Reference(table.source(), table.name(), table.relation(), columns, table.sqlName(), null));
             } else if (leaf instanceof Plan.ViewScan view) {
                 List<Column> columns = IntStream.range(0, view.columns().size())
                         .mapToObj(place -> column(view.columns().get(place), 0, needed.get(place)))

@@ -161,9 +161,10 @@ public record ViewDef(
 
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
     public ViewDef failed(long newId, String reason) {
-        SqlError error = new SqlError(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                reason + ". Put back what it reads, or mend it with CREATE OR REPLACE");
+        String advice = meanings().stream().anyMatch(reference -> reference.lost() != null)
+                ? ". Mend it with CREATE OR REPLACE"
+                : ". Put back what it reads, or mend it with CREATE OR REPLACE";
+        SqlError error = new SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason + advice);
         Plan row = new Plan.Values(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));

@@ -23,6 +23,7 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -144,7 +145,7 @@ class FollowedMeaningsTest {
     /** Gives the source these tables, and switches the views that this plans again. */
     private void follow(List<TableDef> tables) {
         List<CatalogChange.Replanned> views =
-                Replanner.replan(catalog.withTables("shop", tables), "shop", ids::incrementAndGet);
+                Replanner.replan(catalog.withTables("shop", tables), "shop", Set.of(), ids::incrementAndGet);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, ids.incrementAndGet(), tables, views));
         catalog = catalog.apply(new CatalogChange.SwitchViews(
                 ids.incrementAndGet(),

@@ -71,7 +71,10 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
         while (latest().revisionOf(source) != ledger.revision()) {
             Catalog catalog = confirm();
             List<CatalogChange.Replanned> views = Replanner.replan(
-                    catalog.withTables(source.name(), ledger.definitions()), source.name(), Schema::newId);
+                    catalog.withTables(source.name(), ledger.definitions()),
+                    source.name(),
+                    ledger.lostIdentities(),
+                    Schema::newId);
             try {
                 controller
                         .changeCatalog(List.of(new CatalogChange.FollowTables(

@@ -108,19 +108,20 @@ final class Continuity {
         }
     }
 
-    /** Whether the server is seen to lack the history in which these tables were defined. */
-    boolean isRewound(List<TableDef> tables, Session control) throws SQLException, Stall {
+    /** Whether the server has the history in which these tables were defined. */
+    Past pastOf(List<TableDef> tables, Session control) throws SQLException, Stall {
         Upstream.Witness last = tables.stream()
                 .flatMap(table -> Stream.ofNullable(table.original()))
                 .flatMap(original -> Stream.ofNullable(original.witness()))
                 .max(Comparator.comparingLong(Upstream.Witness::position))
                 .orElse(null);
         if (last == null) {
-            return false;
+            return Past.UNKNOWN;
         }
         Sighting own = own(bench.servers().within(PATIENCE), control);
-        return (last.timeline() != 0 && own.history().numberAt(last.position() - 1) != last.timeline())
-                || !mayHave(own, new Ledger.Alteration(last.position(), last.digest()), false);
+        return last.timeline() != 0 && own.history().numberAt(last.position() - 1) != last.timeline()
+                ? Past.ERASED
+                : pastOf(own, new Ledger.Alteration(last.position(), last.digest()), false);
     }
 
     /** The origin with all that has been learnt of other runs, now that the stream has come this far. */
@@ -185,17 +186,24 @@ final class Continuity {
 
     /** A server that has recycled that part of its log has neither an earlier slot nor an earlier commit to show. */
     private boolean mayHave(Sighting seen, Ledger.Alteration alteration, boolean mayLag) throws SQLException {
+        return pastOf(seen, alteration, mayLag) != Past.ERASED;
+    }
+
+    private Past pastOf(Sighting seen, Ledger.Alteration alteration, boolean mayLag) throws SQLException {
         if (alteration.digest() == null) {
-            return true;
+            return Past.UNKNOWN;
         }
         try {
             Long digest = logs.digestBefore(seen, alteration.position());
-            return digest == null ? mayLag : digest.equals(alteration.digest());
+            if (digest == null && mayLag) {
+                return Past.UNKNOWN;
+            }
+            return alteration.digest().equals(digest) ? Past.KEPT : Past.ERASED;
         } catch (SQLException e) {
             if (Sessions.isOutage(e)) {
                 throw e;
             }
-            return true;
+            return Past.UNKNOWN;
         }
     }
 

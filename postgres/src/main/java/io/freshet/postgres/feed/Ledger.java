@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerNames those of tables that are gone or renamed
  * @param altered the last change of the tables since the snapshot, which no decoded commit may stand for
  * @param alteredBefore the last of the earlier ones that the log had passed when the next was taken. No view shows the others.
+ * @param lost the identities of tables and columns that no present one is known to have, or known not to
  */
 record Ledger(
         long revision,
@@ -33,7 +34,8 @@ record Ledger(
         @Nullable Long salt,
         @Nullable List<TableNames.Claim> formerNames,
         @Nullable Alteration altered,
-        @Nullable Alteration alteredBefore) {
+        @Nullable Alteration alteredBefore,
+        @Nullable List<Long> lost) {
     /**
      * DDL that had committed by a position.
      *
@@ -52,7 +54,7 @@ record Ledger(
             List<Followed> tables,
             @Nullable Long salt,
             List<TableNames.Claim> formerNames) {
-        this(revision, stamp, tables, EDITION, salt, formerNames, null, null);
+        this(revision, stamp, tables, EDITION, salt, formerNames, null, null, null);
     }
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
@@ -82,7 +84,8 @@ record Ledger(
 
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
-        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition, salt, formerNames, altered, alteredBefore);
+        return new Ledger(
+                revision + (same ? 0 : 1), stamp, others, edition, salt, formerNames, altered, alteredBefore, lost);
     }
 
     /** @param head how far the log has come */
@@ -95,7 +98,8 @@ record Ledger(
                 salt,
                 formerNames,
                 latest,
-                passedBy(head).orElse(null));
+                passedBy(head).orElse(null),
+                lost);
     }
 
     /** With this witness on each table that is not one of these. */
@@ -106,11 +110,33 @@ record Ledger(
                         ? table
                         : table.with(table.upstream().witnessed(witness)))
                 .toList();
-        return new Ledger(revision, stamp, marked, edition, salt, formerNames, altered, alteredBefore);
+        return new Ledger(revision, stamp, marked, edition, salt, formerNames, altered, alteredBefore, lost);
     }
 
     Ledger remembering(List<TableNames.Claim> names) {
-        return new Ledger(revision, stamp, tables, edition, salt, names, altered, alteredBefore);
+        return new Ledger(revision, stamp, tables, edition, salt, names, altered, alteredBefore, lost);
+    }
+
+    Set<Long> lostIdentities() {
+        return lost == null ? Set.of() : Set.copyOf(lost);
+    }
+
+    /** With these among those that are lost. */
+    Ledger losing(Set<Long> identities) {
+        List<Long> all = Stream.concat(lostIdentities().stream(), identities.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        return new Ledger(
+                revision,
+                stamp,
+                tables,
+                edition,
+                salt,
+                formerNames,
+                altered,
+                alteredBefore,
+                all.isEmpty() ? null : all);
     }
 
     /** The last change of the log's tables that views may have shown. */

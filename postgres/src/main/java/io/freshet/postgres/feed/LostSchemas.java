@@ -5,6 +5,7 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.Session;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  */
 final class LostSchemas {
     private final SourceDef source;
+    private final List<TableDef> known;
+    private final Layout layout;
     private final Map<String, List<Layout.Table>> byName = new HashMap<>();
     private final Map<Long, Layout.Table> byIdentity = new HashMap<>();
 
@@ -27,6 +30,8 @@ final class LostSchemas {
 
     LostSchemas(SourceDef source, List<TableDef> known, Layout layout) {
         this.source = source;
+        this.known = known.stream().filter(table -> table.sqlName() == null).toList();
+        this.layout = layout;
         for (Layout.Table table : layout.tables()) {
             Stream.iterate(table.name(), name -> TableNames.longer(table, name))
                     .limit(3)
@@ -35,7 +40,7 @@ final class LostSchemas {
             LongStream.rangeClosed(0, source.resyncs())
                     .forEach(resyncs -> byIdentity.put(Schema.identityOf(source, resyncs, table.oid()), table));
         }
-        this.newestOid = known.stream()
+        this.newestOid = this.known.stream()
                 .flatMap(table -> originalOf(table).stream())
                 .mapToLong(Layout.Table::oid)
                 .max()
@@ -44,30 +49,49 @@ final class LostSchemas {
 
     /**
      * The table that is called on the server as this one was, if that can be told. A database that has been made again, as from a
-     * dump, has other oids. So the usual schema is taken on trust, unless its table is seen to be a later one.
+     * dump, has other oids. So the usual schema is taken on trust, unless its table is seen to be a later one. A table that has
+     * the oid under another name may have been renamed, or have got that oid from a dump.
      */
     Optional<Layout.Table> namesakeOf(TableDef known) {
         List<Layout.Table> candidates = byName.getOrDefault(known.name(), List.of());
         Optional<Layout.Table> original = originalOf(known);
-        return original.filter(candidates::contains)
-                .or(() -> original.flatMap(renamed -> candidates.stream()
-                        .filter(table -> table.schema().equals(renamed.schema()))
-                        .findFirst()))
-                .or(() -> candidates.stream()
+        return original.isPresent()
+                ? original.filter(candidates::contains)
+                        .or(() -> candidates.stream()
+                                .filter(table ->
+                                        table.schema().equals(original.get().schema())
+                                                && isBorrowed(known, original.get()))
+                                .findFirst())
+                : candidates.stream()
                         .filter(table -> table.schema().equals(TableNames.USUAL_SCHEMA) && table.oid() < newestOid)
-                        .findFirst());
+                        .findFirst();
     }
 
-    private Optional<Layout.Table> originalOf(TableDef known) {
+    /** Release 0.2.0 could give a table the identity of another that it followed too. */
+    private boolean isBorrowed(TableDef table, Layout.Table owner) {
+        return known.stream()
+                .anyMatch(other -> other.relation() == table.relation()
+                        && byName.getOrDefault(other.name(), List.of()).contains(owner));
+    }
+
+    /** The {@link Renamings} in the tables that are recognized. */
+    Stream<Long> renamedColumns() {
+        return known.stream()
+                .flatMap(table -> Stream.ofNullable(byIdentity.get(table.relation()))
+                        .flatMap(now -> new Renamings(source, table, now).sinceEarlierRelease()));
+    }
+
+    Optional<Layout.Table> originalOf(TableDef known) {
         return Optional.ofNullable(byIdentity.get(known.relation()))
-                .or(() -> byName.getOrDefault(known.name(), List.of()).stream()
-                        .filter(table -> firstReleasesIdentity(table, known) == known.relation())
+                .or(() -> Stream.concat(byName.getOrDefault(known.name(), List.of()).stream(), layout.tables().stream())
+                        .filter(table -> Stream.of(table.name(), known.name())
+                                .anyMatch(name -> firstReleasesIdentity(table, name, known) == known.relation()))
                         .findFirst());
     }
 
-    private long firstReleasesIdentity(Layout.Table table, TableDef known) {
-        long hash = Hashing.combine(
-                Hashing.combine(source.id(), table.oid()), table.sqlName().hashCode());
+    private long firstReleasesIdentity(Layout.Table table, String name, TableDef known) {
+        String sqlName = Session.identifier(table.schema()) + "." + Session.identifier(name);
+        long hash = Hashing.combine(Hashing.combine(source.id(), table.oid()), sqlName.hashCode());
         for (int place : known.primaryKey()) {
             ColumnDef part = known.columns().get(place);
             int number = table.column(part.name()).map(Layout.Column::number).orElse(0);

@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public final class Schema {
 
     /** The identities that an earlier release gave to several tables. Each of those goes on as its last copy's id. */
     private final Set<Long> shared;
+
+    /** The identities of {@link Renamings} that may be none. No column takes them over. */
+    private final Set<Long> unsure = new HashSet<>();
 
     private @Nullable Long salt;
 
@@ -77,12 +81,8 @@ public final class Schema {
         return schema;
     }
 
-    /**
-     * For a log that has no ledger. The catalog's tables say whether this is still the database that they came from.
-     *
-     * @param rewound whether it has been taken back since, so that columns and labels can be known only by their names
-     */
-    static Schema byCatalog(SourceDef source, List<TableDef> known, TableNames naming, Layout layout, boolean rewound) {
+    /** For a log that has no ledger. The catalog's tables say whether this is still the database that they came from. */
+    static Schema byCatalog(SourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
         Layout.Birth any =
                 layout.tables().isEmpty() ? null : layout.tables().getFirst().birth();
         Upstream.Original first = known.isEmpty() ? null : known.getFirst().original();
@@ -91,9 +91,10 @@ public final class Schema {
                 || first.witness() == null
                 || !first.database().equals(any.database())
                 || first.resyncs() != source.resyncs()) {
-            return byName(source, known, naming, layout);
+            return byName(source, known, naming, layout)
+                    .doubting(new LostSchemas(source, known, layout).renamedColumns());
         }
-        Schema schema = new Schema(source, known, naming, rewound ? newId() : first.salt());
+        Schema schema = new Schema(source, known, naming, past == Past.ERASED ? newId() : first.salt());
         Map<Long, Long> births = layout.tables().stream()
                 .collect(Collectors.toMap(
                         Layout.Table::oid,
@@ -101,7 +102,10 @@ public final class Schema {
         for (TableDef table : known) {
             Upstream.Original original = Check.notNull(table.original(), "the original");
             if (births.getOrDefault(original.oid(), original.birth()) == original.birth()) {
-                schema.byOid.put(original.oid(), new Known(table, rewound ? null : original.numbers()));
+                schema.byOid.put(original.oid(), new Known(table, past == Past.ERASED ? null : original.numbers()));
+                layout.table(original.oid())
+                        .filter(_ -> past == Past.UNKNOWN)
+                        .ifPresent(now -> schema.doubting(new Renamings(source, table, now).since(original)));
             } else {
                 // The table that has its oid now would get its identity too.
                 schema.salt = newId();
@@ -121,10 +125,23 @@ public final class Schema {
                 .filter(table -> claimed.contains(table.name()))
                 .forEach(table -> schema.byName.put(table.name(), table));
         if (!schema.shared.isEmpty()
+                || naming.passesLostName(layout)
                 || !schema.follow(layout, 0, _ -> Optional.empty()).stream().allMatch(schema::hasOwnIdentities)) {
             schema.salt = newId();
         }
         return schema;
+    }
+
+    private Schema doubting(Stream<Long> columns) {
+        if (unsure.addAll(columns.toList())) {
+            salt = newId();
+        }
+        return this;
+    }
+
+    /** The identities that these tables and their columns may or may not stand for. */
+    Set<Long> lostAmong(List<Followed> tables) {
+        return Stream.concat(unsure.stream(), naming.lostAmong(tables)).collect(Collectors.toSet());
     }
 
     @Nullable
@@ -156,6 +173,7 @@ public final class Schema {
             TableDef before = lastDefinitionOf(table, name);
             List<Integer> places = table.columns().stream()
                     .map(column -> placeOf(column, known, before))
+                    .map(place -> before != null && place >= 0 && unsure.contains(before.columnId(place)) ? -1 : place)
                     .toList();
             Layout.Table since = before == null ? null : keptSince.apply(table).orElse(null);
             TableDef altered = before == null || since == null ? null : alter(before, name, table, places);

@@ -67,8 +67,9 @@ final class Snapshot {
         }
         boolean renewed =
                 forgetful || (before != null && last.map(Ledger::isSuspect).orElse(true));
-        boolean rewound = last.isEmpty()
-                && continuity.isRewound(catalog.tablesOf(bench.source().name()), control);
+        Past past = last.isEmpty()
+                ? continuity.pastOf(catalog.tablesOf(bench.source().name()), control)
+                : Past.KEPT;
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
@@ -80,7 +81,7 @@ final class Snapshot {
             Layout layout = Publication.describeWithin(
                             export.session(), bench.source().publication())
                     .layout();
-            Ledger ledger = ledgerFor(layout, position, catalog, renewed, rewound)
+            Ledger ledger = ledgerFor(layout, position, catalog, renewed, past)
                     .witnessed(continuity.witnessBy(position), List.of());
             TableCopier copier = export.prepare(ledger.tables());
             if (!Set.copyOf(watch.refresh(true).tables()).containsAll(layout.tables())) {
@@ -119,15 +120,14 @@ final class Snapshot {
      * Every table that can keep its id does, so that its views go on and take only the difference.
      *
      * @param renewed whether none can, because the difference from the log's rows may not be that from the views'
-     * @param rewound see {@link Schema#byCatalog}
      */
-    private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, boolean rewound) {
+    private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, Past past) {
         SourceDef source = bench.source();
         Optional<Ledger> last = Ledger.of(log.standing());
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
                 .orElseGet(() -> TableNames.of(catalog, source, layout));
         Schema schema = last.isEmpty()
-                ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout, rewound)
+                ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout, past)
                 : before != null && before.resyncs() == source.resyncs()
                         ? Schema.byIdentity(source, last.get(), naming)
                         : Schema.byName(source, last.get().definitions(), naming, layout);
@@ -140,11 +140,16 @@ final class Snapshot {
                                                 : Math.min(table.upstream().copiedAt(), position))))
                         .toList();
         return new Ledger(
-                Math.max(catalog.revisionOf(source), last.map(Ledger::revision).orElse(0L)) + 1,
-                layout.stamp(),
-                tables,
-                schema.salt(),
-                schema.formerNames(tables));
+                        Math.max(
+                                        catalog.revisionOf(source),
+                                        last.map(Ledger::revision).orElse(0L))
+                                + 1,
+                        layout.stamp(),
+                        tables,
+                        schema.salt(),
+                        schema.formerNames(tables))
+                .losing(last.map(Ledger::lostIdentities).orElse(Set.of()))
+                .losing(schema.lostAmong(tables));
     }
 
     /** Rows that have no key can't be matched with the stored ones, so those all go first. */

@@ -133,7 +133,8 @@ final class TableKeeper {
         Schema schema = Schema.byIdentity(
                 source, ledger, TableNames.of(ledger, bench.catalog().latest(), source.name()));
         List<Followed> tables = schema.follow(layout, position, table -> Optional.ofNullable(kept.get(table.oid())));
-        Ledger next = ledger.with(tables).remembering(schema.formerNames(tables));
+        Ledger next =
+                ledger.with(tables).remembering(schema.formerNames(tables)).losing(schema.lostAmong(tables));
         if (next.revision() != ledger.revision()) {
             Upstream.Witness witness = continuity.witnessBy(position);
             next = next.after(new Ledger.Alteration(position, witness.digest()), standing.head())

@@ -6,6 +6,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
+import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import java.util.ArrayList;
@@ -19,10 +20,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names a source's tables, which may be of many schemas, within its one. A view whose table is gone reads whichever has its
- * name, so a name that a view has used passes only to a table that is called the same on the server.
+ * name, so a name that a view has used passes only to a table that is called the same on the server. Where an earlier release did not
+ * keep that, the name passes to any, and its views are {@link #lostAmong lost}.
  *
  * @param claims the present tables' first
  */
@@ -34,8 +37,18 @@ record TableNames(List<Claim> claims) {
     /** In place of a name on the server that can't be told. No table has it. */
     private static final String LOST = "";
 
-    /** @param oid 0 if the server may have been replaced since */
-    record Claim(String name, String sqlName, long oid) {}
+    /**
+     * A name, and the table that has or had it.
+     *
+     * @param oid 0 if the server may have been replaced since
+     * @param guessedFor the identities of the tables that had it, if what they were called on the server is not known
+     */
+    record Claim(
+            String name, String sqlName, long oid, @Nullable List<Long> guessedFor) {
+        Claim(String name, String sqlName, long oid) {
+            this(name, sqlName, oid, null);
+        }
+    }
 
     /** Those of a ledger's tables, and of the earlier ones that views still name. */
     static TableNames of(Ledger ledger, Catalog catalog, String source) {
@@ -61,15 +74,13 @@ record TableNames(List<Claim> claims) {
     static TableNames of(Catalog catalog, SourceDef source, Layout layout) {
         List<TableDef> known = catalog.tablesOf(source.name());
         LostSchemas lost = new LostSchemas(source, known, layout);
-        Set<String> used = namesInViews(catalog, source.name());
         List<Claim> claims = new ArrayList<>();
         for (TableDef table : known) {
             Upstream.Original original = table.original();
-            Optional.ofNullable(table.sqlName())
+            claims.add(Optional.ofNullable(table.sqlName())
                     .or(() -> lost.namesakeOf(table).map(Layout.Table::sqlName))
-                    .or(() -> Optional.of(LOST).filter(_ -> used.contains(table.name())))
-                    .ifPresent(sqlName ->
-                            claims.add(new Claim(table.name(), sqlName, original == null ? 0 : original.oid())));
+                    .map(sqlName -> new Claim(table.name(), sqlName, original == null ? 0 : original.oid()))
+                    .orElseGet(() -> new Claim(table.name(), LOST, 0, List.of(table.relation()))));
         }
         return withNamesInViews(claims, catalog, source.name());
     }
@@ -78,15 +89,17 @@ record TableNames(List<Claim> claims) {
     private static TableNames withNamesInViews(List<Claim> present, Catalog catalog, String source) {
         Map<String, Claim> claims = new LinkedHashMap<>();
         present.forEach(claim -> claims.put(claim.name(), claim));
+        Map<String, List<Long>> gone = new LinkedHashMap<>();
         referencesTo(catalog, source).forEach(reference -> {
-            String sqlName = reference.sqlName();
-            if (sqlName == null && catalog.tableOfRelation(reference.relation()).isEmpty()) {
-                sqlName = Session.identifier(USUAL_SCHEMA) + "." + Session.identifier(reference.name());
-            }
-            if (sqlName != null) {
-                claims.putIfAbsent(reference.name(), new Claim(reference.name(), sqlName, 0));
+            if (reference.sqlName() != null) {
+                claims.putIfAbsent(reference.name(), new Claim(reference.name(), reference.sqlName(), 0));
+            } else if (catalog.tableOfRelation(reference.relation()).isEmpty()) {
+                gone.computeIfAbsent(reference.name(), _ -> new ArrayList<>()).add(reference.relation());
             }
         });
+        gone.forEach((name, relations) -> claims.putIfAbsent(
+                name,
+                new Claim(name, Session.identifier(USUAL_SCHEMA) + "." + Session.identifier(name), 0, relations)));
         return new TableNames(List.copyOf(claims.values()));
     }
 
@@ -99,19 +112,43 @@ record TableNames(List<Claim> claims) {
                 .filter(view -> view.sources().contains(source))
                 .map(ViewDef::meanings)
                 .flatMap(List::stream)
-                .filter(reference -> reference.schema().equals(source));
+                .filter(reference -> reference.schema().equals(source) && reference.lost() == null);
     }
 
     /** For a server whose oids may mean other tables. */
     TableNames withoutOids() {
         return new TableNames(claims.stream()
-                .map(claim -> new Claim(claim.name(), claim.sqlName(), 0))
+                .map(claim -> new Claim(claim.name(), claim.sqlName(), 0, claim.guessedFor()))
                 .toList());
     }
 
     /** The names that can pass only to a table that is called the same on the server. */
     Set<String> claimed() {
-        return claims.stream().map(Claim::name).collect(Collectors.toSet());
+        return claims.stream()
+                .filter(claim -> claim.guessedFor() == null)
+                .map(Claim::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether one of these takes the name of a table that is not recognized. */
+    boolean passesLostName(Layout layout) {
+        Set<String> given = Set.copyOf(giveTo(layout).values());
+        return claims.stream().anyMatch(claim -> claim.sqlName().equals(LOST) && given.contains(claim.name()));
+    }
+
+    /** The identities of tables that are gone, whose names these have taken, though they may be of another schema. */
+    Stream<Long> lostAmong(List<Followed> tables) {
+        Map<String, String> sqlNames = tables.stream()
+                .collect(Collectors.toMap(
+                        table -> table.table().name(),
+                        table -> table.published().sqlName()));
+        Set<Long> present =
+                tables.stream().map(table -> table.table().relation()).collect(Collectors.toSet());
+        return claims.stream()
+                .filter(claim ->
+                        !sqlNames.getOrDefault(claim.name(), claim.sqlName()).equals(claim.sqlName()))
+                .flatMap(claim -> Stream.ofNullable(claim.guessedFor()).flatMap(List::stream))
+                .filter(relation -> !present.contains(relation));
     }
 
     /** The claims that are left once these names have been given. */
@@ -125,7 +162,9 @@ record TableNames(List<Claim> claims) {
         Map<String, Long> owners = new HashMap<>();
         for (Claim claim : claims) {
             bySqlName.putIfAbsent(claim.sqlName(), claim.name());
-            owners.put(claim.name(), claim.oid());
+            if (claim.guessedFor() == null) {
+                owners.put(claim.name(), claim.oid());
+            }
         }
         Map<String, Long> namesakes =
                 layout.tables().stream().collect(Collectors.groupingBy(Layout.Table::name, Collectors.counting()));

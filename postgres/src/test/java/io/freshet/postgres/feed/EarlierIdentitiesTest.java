@@ -1,8 +1,12 @@
 package io.freshet.postgres.feed;
 
+import static io.freshet.postgres.feed.PublishedTables.born;
+import static io.freshet.postgres.feed.PublishedTables.labelled;
+import static io.freshet.postgres.feed.PublishedTables.published;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Hashing;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -26,8 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -176,46 +179,94 @@ class EarlierIdentitiesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 0", "true, 1"})
-    void aColumnIsKnownByItsNumberUnlessItsDatabaseHasBeenTakenBack(boolean rewound, int place) {
+    @CsvSource({"KEPT, 0", "ERASED, 1"})
+    void aColumnIsKnownByItsNumberUnlessItsDatabaseHasBeenTakenBack(Past past, int place) {
         Layout.Birth birth = new Layout.Birth("one", 1);
         restore(published(birth, 10, "public", "t", "discount"));
         long identity = catalog.table("s", "t").orElseThrow().columnId(0);
 
-        restore(rewound, published(birth, 10, "public", "t", "tax", "discount"));
+        restore(past, published(birth, 10, "public", "t", "tax", "discount"));
         assertThat(catalog.table("s", "t").orElseThrow().columnId(place)).isEqualTo(identity);
     }
 
-    private static Layout.Table born(long oid, String name, String database, long xid) {
-        return published(new Layout.Birth(database, xid), oid, "public", name, "k");
+    @ParameterizedTest
+    @CsvSource({"tax, discount", "tax, other"})
+    void aColumnThatMayBeAnotherFailsItsViewsUntilTheyAreReplaced(String second, String third) {
+        Layout.Birth birth = new Layout.Birth("one", 1);
+        restore(published(birth, 10, "public", "t", "k", "discount"));
+        run("CREATE MATERIALIZED VIEW v AS SELECT discount FROM s.t");
+        run("CREATE MATERIALIZED VIEW of_keys AS SELECT k FROM s.t");
+        run("GRANT SELECT ON s.t TO PUBLIC");
+
+        restore(Past.UNKNOWN, published(birth, 10, "public", "t", "k", second, third));
+        assertThat(readBy("v")).isEqualTo("fails");
+        assertThat(readBy("of_keys")).isEqualTo("t");
+        assertThat(granted()).containsExactly("t");
+
+        run("CREATE MATERIALIZED VIEW later AS TABLE s.t");
+        restore(published(birth, 10, "public", "t", "k", second, third));
+        assertThat(readBy("v")).isEqualTo("fails");
+        assertThat(readBy("later")).isEqualTo("t");
     }
 
-    private static Layout.Table published(long oid, String schema, String name, String... columnNames) {
-        return published(null, oid, schema, name, columnNames);
+    @ParameterizedTest
+    @CsvSource({"refunded, disputed, t", "disputed, refunded, fails"})
+    void soDoesALabelThatMayBeAnother(String second, String third, String read) {
+        restore(labelled("paid", "refunded"));
+        run("CREATE MATERIALIZED VIEW v AS SELECT 1 AS one FROM s.t WHERE status = 'refunded'");
+
+        restore(Past.UNKNOWN, labelled("paid", second, third));
+        assertThat(readBy("v")).isEqualTo(read);
     }
 
-    private static Layout.Table published(
-            Layout.@Nullable Birth birth, long oid, String schema, String name, String... columnNames) {
-        List<Layout.Column> columns = IntStream.range(0, columnNames.length)
-                .mapToObj(i -> new Layout.Column(columnNames[i], i + 1, SqlType.INT4, 23, "", List.of(), null, null))
-                .toList();
-        return new Layout.Table(
-                oid,
-                schema,
-                name,
-                "",
-                false,
-                columns.size(),
-                0,
-                columns,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                null,
-                null,
-                null,
-                birth);
+    @Test
+    void anEarlierBackupsTablesThatMayHaveChangedNamesLoseTheirViewsAndGrants() {
+        earlier(
+                as(published(10, "public", "a", "k"), "a", 10, 1),
+                as(published(11, "public", "b", "k"), "b", 11, 1),
+                as(published(12, "public", "c", "k"), "c", 12, 1));
+        Stream.of("a", "b", "c").forEach(name -> run("CREATE MATERIALIZED VIEW of_" + name + " AS TABLE s." + name));
+        run("GRANT SELECT ON s.a, s.b, s.c TO PUBLIC");
+
+        restore(
+                published(10, "public", "b", "k"),
+                published(11, "public", "a", "k"),
+                published(12, "public", "c", "k"));
+
+        assertThat(Stream.of("of_a", "of_b", "of_c").map(this::readBy)).containsExactly("fails", "fails", "c");
+        assertThat(granted()).containsExactly("c");
+        assertThat(catalog.tables()).extracting(TableDef::name).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    @Test
+    void anEarlierBackupsColumnThatMayHaveChangedNamesLosesItsViews() {
+        earlier(as(
+                published(10, "public", "t", "k", "x"),
+                "t",
+                10,
+                Hashing.combine(identityOf(10), 1),
+                Hashing.combine(identityOf(10), 2)));
+        run("CREATE MATERIALIZED VIEW v AS SELECT x FROM s.t");
+        run("CREATE MATERIALIZED VIEW of_keys AS SELECT k FROM s.t");
+
+        restore(published(10, "public", "t", "k", "x_old", "x"));
+
+        assertThat(readBy("v")).isEqualTo("fails");
+        assertThat(readBy("of_keys")).isEqualTo("t");
+    }
+
+    /** The table had the oid 10, which it keeps if it has only been out of the publication. */
+    @ParameterizedTest
+    @CsvSource({"60, public, orders", "60, app, fails", "10, app, orders"})
+    void aTableThatWasAwayAtTheUpgradeGetsItsName(long oid, String schema, String read) {
+        earlier(as(published(10, schema, "orders", "k"), "orders", 10, 1));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.orders");
+        restore();
+
+        upgrade(earlier(), published(oid, schema, "orders", "k"));
+
+        assertThat(catalog.table("s", "orders")).isPresent();
+        assertThat(readBy("v")).isEqualTo(read);
     }
 
     /** As release 0.2.0 defined it, with the identity that it gave to an oid. */
@@ -248,8 +299,8 @@ class EarlierIdentitiesTest {
     }
 
     private Ledger earlier(Followed... tables) {
-        Ledger ledger = new Ledger(1, "", List.of(tables), null, null, null, null, null);
-        catalog = catalog.apply(new CatalogChange.FollowTables(1, 1, ledger.definitions(), List.of()));
+        Ledger ledger = new Ledger(1, "", List.of(tables), null, null, null, null, null, null);
+        catalog = catalog.apply(new CatalogChange.FollowTables(1, catalog.version(), ledger.definitions(), List.of()));
         return ledger;
     }
 
@@ -258,13 +309,13 @@ class EarlierIdentitiesTest {
     }
 
     private void restore(Layout.Table... tables) {
-        restore(false, tables);
+        restore(Past.KEPT, tables);
     }
 
-    private void restore(boolean rewound, Layout.Table... tables) {
+    private void restore(Past past, Layout.Table... tables) {
         Layout layout = layoutOf(tables);
         TableNames naming = TableNames.of(catalog, SOURCE, layout);
-        follow(Schema.byCatalog(SOURCE, catalog.tablesOf("s"), naming, layout, rewound), layout);
+        follow(Schema.byCatalog(SOURCE, catalog.tablesOf("s"), naming, layout, past), layout);
     }
 
     private static Layout layoutOf(Layout.Table... tables) {
@@ -272,10 +323,12 @@ class EarlierIdentitiesTest {
     }
 
     private void follow(Schema schema, Layout layout) {
-        List<TableDef> tables = schema.follow(layout, 0, _ -> Optional.empty()).stream()
+        List<Followed> followed = schema.follow(layout, 0, _ -> Optional.empty());
+        List<TableDef> tables = followed.stream()
                 .map(table -> table.table().with(table.upstream().witnessed(new Upstream.Witness(1, 1, null))))
                 .toList();
-        List<CatalogChange.Replanned> views = Replanner.replan(catalog.withTables("s", tables), "s", Schema::newId);
+        List<CatalogChange.Replanned> views =
+                Replanner.replan(catalog.withTables("s", tables), "s", schema.lostAmong(followed), Schema::newId);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, catalog.version(), tables, views));
         catalog = catalog.apply(new CatalogChange.SwitchViews(
                 catalog.version(),

@@ -67,6 +67,15 @@ final class References {
                         .orElse(written));
     }
 
+    static void checkKnown(Reference written) {
+        if (written.lost() != null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "since a restore or an upgrade, it can't be told whether " + written.schema() + "." + written.name()
+                            + " has the table, columns and labels that it read");
+        }
+    }
+
     static Optional<ViewDef> viewOf(Reference written, Catalog catalog) {
         return catalog.viewOfRelation(written.relation()).or(() -> catalog.view(written.name()));
     }

@@ -45,6 +45,7 @@ public final class Replanner {
     private final LongSupplier newIds;
     private final Map<Long, ViewDef> next = new LinkedHashMap<>();
     private final Set<Long> planning = new HashSet<>();
+    private Set<Long> lost = Set.of();
 
     /**
      * @param trouble what is said of a view that can't be planned
@@ -63,8 +64,10 @@ public final class Replanner {
      * The new definitions of those of a source's views that need one.
      *
      * @param catalog has the new tables, and still the old views
+     * @param lost the identities of tables and columns that can't be told from others. Their views fail until they are replaced.
      */
-    public static List<CatalogChange.Replanned> replan(Catalog catalog, String source, LongSupplier newIds) {
+    public static List<CatalogChange.Replanned> replan(
+            Catalog catalog, String source, Set<Long> lost, LongSupplier newIds) {
         FollowedTables tables = new FollowedTables(catalog);
         KnownEnums enums = new KnownEnums(catalog);
         Predicate<ViewDef> isStale = view -> view.sources().contains(source)
@@ -72,7 +75,9 @@ public final class Replanner {
                         || tables.isStale(view.plan())
                         || tables.hasOtherConventions(view)
                         || enums.hasChangedCast(view));
-        return new Replanner(catalog, isStale, FOR_POSTGRES, _ -> {}, newIds).changesTo(catalog.views());
+        Replanner replanner = new Replanner(catalog, isStale, FOR_POSTGRES, _ -> {}, newIds);
+        replanner.lost = lost;
+        return replanner.changesTo(catalog.views());
     }
 
     /**
@@ -153,6 +158,7 @@ public final class Replanner {
 
     private ViewDef plan(ViewDef view) {
         try {
+            view.meanings().forEach(reference -> References.checkKnown(reference.without(lost)));
             return LostMeanings.choose(view, byEachReading(view));
         } catch (RuntimeException e) {
             // Whatever is wrong with one view must not stop its source.
@@ -160,7 +166,8 @@ public final class Replanner {
                     + (e instanceof SqlException ? e.getMessage() : e);
             return reason.equals(view.failure()) && view.isOfThisDialect()
                     ? view
-                    : view.withMeanings(KnownEnums.withLastNames(view)).failed(newIds.getAsLong(), reason);
+                    : view.withMeanings(Lists.map(KnownEnums.withLastNames(view), reference -> reference.without(lost)))
+                            .failed(newIds.getAsLong(), reason);
         }
     }
 
