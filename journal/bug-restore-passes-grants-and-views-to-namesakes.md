@@ -28,9 +28,21 @@ A first snapshot has no witness, and goes by names as it did.
 
 **Cost.** One more short connection for each snapshot.
 
-**Open.** A server that was put back from a plain copy of its files keeps its timeline. If it has also recycled that part of its log, another column in an erased one's place passes for a renaming.
-The same tester showed that (`restore-misses-a-rewind-whose-log-is-recycled`). The catalog is then just as after a real renaming, but for transaction ids, which a server that is taken back uses again. To go by names whenever the log is gone
-would bring the first bug back for any backup that is a few checkpoints old.
+## A log that is gone
+
+**How it showed.** A server that was put back from a plain copy of its files keeps its timeline. If it has also recycled the witnessed part of its log, another column in an erased one's place passed for a renaming.
+The same tester showed that (`restore-misses-a-rewind-whose-log-is-recycled`).
+
+**Cause.** A log that could not be read counted as one that matched. The catalog is then just as after a real renaming, but for transaction ids, which a server that is taken back uses again.
+
+**Fix.** The right answer can't be known, and to go by names would bring the first bug back for any backup that is a few checkpoints old. So the narrowest case that can be wrong fails. `Renamings` finds the columns whose number has another name,
+or that have a label whose oid has. They get new identities, and the views that need them are marked (`Reference.lost`), so that they never fall back on the name, even after another backup.
+
+**Test.** `aColumnThatMayBeAnotherFailsItsViewsUntilTheyAreReplaced` and `soDoesALabelThatMayBeAnother`, seen failing with the marks taken out. The script passes: both views give `55000`.
+
+**Cost.** One more stored field in a view's references, and in the ledger. After a real renaming since a backup whose log is gone, that column's views must be replaced. Release 0.2.0 followed it, or took the namesake.
+
+**Left, by reading.** A database that is seen to have been taken back goes by names, as after `RESYNC`, although a column may also have been renamed since.
 
 If `pg_control_system()` has been revoked from the source's role, names are all that there is.
 
@@ -51,6 +63,15 @@ A role lost its grant on that table, and after a swap of labels a view of anothe
 
 ## Backups of earlier releases
 
-**Open** (`old-backup-passes-grants-to-a-namesake`). They have no system identifier. A table's oid can be recognized from its identity, but two tables that have swapped names look just like two that a dump has made in the other order.
-No fix was tried. Two were weighed on paper. To withhold the name when its table is seen under another would leave swaps and columns as they are, and fail views after some dumps. The old cluster's slot would show that the database is the same,
-but it may be gone, and 0.2.0 could give a table an identity that was not its own.
+**How it showed.** A tester who had not written the code renamed a table after a backup of 0.2.0, and made another with its name (`old-backup-passes-grants-to-a-namesake`). The role and the view read the new one.
+
+**Cause.** Those backups have no system identifier. A table's oid can be recognized from its identity, but two tables that have swapped names look just like two that a dump has made in the other order. The name won.
+
+**Fix.** Neither wins. If the oid has another name and the name another oid, the grants lapse and the views are marked as above. So are the views of a column of 0.2.0 whose number has another name.
+The old cluster's slot was weighed on paper as a proof of the same database. It is none: 0.2.0 kept identities through a `RESYNC` onto a dump.
+
+**Test.** Two cases of `EarlierIdentitiesTest`, seen failing with the marks taken out. The script passes.
+
+**Cost.** After a dump, a table that has another's former oid loses its grants, and its views must be replaced.
+
+**Open.** An original that is no longer followed can't be seen, which is the exception in [bug-view-passes-to-another-schemas-table.md](bug-view-passes-to-another-schemas-table.md). Release 0.1.0 kept no numbers of columns.

@@ -33,5 +33,13 @@ A table that was already gone under an earlier release is taken for one of `publ
 
 **Cost.** One more stored field. After an old backup is restored, views fail if their table has been made again since, or is outside `public` in a database that was loaded from a dump, although it may be the right one.
 
-**Open, and caused by this fix.** A tester who had not written the code dropped `app.orders` under 0.2.0, upgraded, and made it again (`table-that-comes-back-after-an-upgrade-loses-its-name`). It came back as `app_orders`, and its view stayed failed.
-That release kept nothing that tells this from another tenant's table, so the view can't be let through. Giving the table its plain name for other queries, while its old views stay failed, would need a mark on those views. That was not tried.
+## A table that was away at the upgrade
+
+**How it showed.** The fix above caused this. A tester who had not written the code dropped `app.orders` under 0.2.0, upgraded, and made it again. It came back as `app_orders`, and its view stayed failed.
+
+**Fix.** The table gets its plain name, and the views that may have meant another are marked as lost instead. That now holds for every name whose schema an earlier release lost.
+
+**Test.** `aTableThatWasAwayAtTheUpgradeGetsItsName`, seen failing with the marks taken out. The script showed the longer name before, and shows the plain one now.
+
+**Open** (`view-of-a-table-that-was-away-at-an-upgrade-stays-failed`). The view must be replaced. No fix is possible: 0.2.0 stores the same bytes whether the table was `app.orders` or another tenant's, so whatever lets this view through lets
+that one read a stranger's rows. The same holds for the exception above. Its slot doesn't tell the cases apart either, since a cluster that was resynced onto a dump has one, and recognizes no table.
