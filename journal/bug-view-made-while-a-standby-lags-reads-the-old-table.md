@@ -22,4 +22,4 @@ means something else, and `REVOKE` never waits.
 
 **Cost.** One connection to the primary for a `CREATE` over a source that is behind.
 
-**Left.** With no `min_frontier`, a view goes by the last known names if the primary doesn't answer, or the source is stopped. So does any `REVOKE` while the source is behind. That is as if it had been created before the renaming.
+**Left then.** A primary that didn't answer, a stopped source, and `REVOKE`: see [their fix](bug-names-are-trusted-while-the-primary-is-down.md).

@@ -3,18 +3,23 @@ package io.freshet.plan;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.access.Revocation;
 import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /** Makes a batch of changes to a fresh copy of a catalog, and refuses those that would leave it inconsistent. */
 final class CatalogEdit {
     private final Catalog next;
+    private final List<RoleChange> roleChanges = new ArrayList<>();
 
     CatalogEdit(Catalog next) {
         this.next = next;
@@ -22,7 +27,6 @@ final class CatalogEdit {
 
     /** Returns the roles that result. */
     Roles make(List<CatalogChange> changes) {
-        List<RoleChange> roleChanges = new ArrayList<>();
         for (CatalogChange change : changes) {
             switch (change) {
                 case CatalogChange.CreateSource(SourceDef source) -> create(source);
@@ -50,7 +54,12 @@ final class CatalogEdit {
                 case CatalogChange.Replacing step -> replace(step);
                 case CatalogChange.CreateIndex(IndexDef index) -> create(index);
                 case CatalogChange.DropIndex(long id) -> next.indexes.removeIf(index -> index.id() == id);
-                case CatalogChange.ChangeRole(RoleChange role) -> roleChanges.add(role);
+                case CatalogChange.ChangeRole(RoleChange role) -> {
+                    roleChanges.add(role);
+                    if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
+                        revoke(id, revocation);
+                    }
+                }
             }
         }
         next.replacements.settle(next.version());
@@ -85,6 +94,29 @@ final class CatalogEdit {
         next.followedRevisions.remove(source.id());
         next.sources.remove(source.name());
         next.followed.remove(source.name());
+        roleChanges.add(new RoleChange.SettleRevocations(source.name(), Long.MAX_VALUE));
+    }
+
+    /** Gives a source these tables. A name that passes to another brings the revocations that wait for it. */
+    private void setTables(SourceDef source, List<TableDef> tables) {
+        Map<Revocation, Optional<Long>> holders = new HashMap<>();
+        next.roles().all().forEach(role -> role.unsettled().forEach(each -> holders.put(each, holderOf(each))));
+        next.setTables(source.name(), tables);
+        for (RoleDef role : next.roles().all()) {
+            role.unsettled().stream()
+                    .filter(each -> !holderOf(each).equals(holders.get(each)))
+                    .forEach(each -> revoke(role.id(), each));
+        }
+    }
+
+    private void revoke(long role, Revocation revocation) {
+        holderOf(revocation)
+                .ifPresent(relation -> roleChanges.add(
+                        new RoleChange.SetPrivileges(role, List.of(relation), revocation.privileges(), false)));
+    }
+
+    private Optional<Long> holderOf(Revocation revocation) {
+        return next.table(revocation.source(), revocation.table()).map(next::relationOf);
     }
 
     private void follow(SourceDef source, CatalogChange.FollowTables change) {
@@ -92,7 +124,7 @@ final class CatalogEdit {
             throw changedMeanwhile("source " + source.name());
         }
         next.followedRevisions.put(source.id(), change.revision());
-        next.setTables(source.name(), change.tables());
+        setTables(source, change.tables());
         FollowedTables tables = new FollowedTables(next);
         Set<Long> replanned = new HashSet<>();
         for (CatalogChange.Replanned each : change.views()) {

@@ -39,6 +39,7 @@ public final class CaptureNode implements Node {
 
     private final Env env;
     private final ControllerClient controller;
+    private final RevocationSettler revocations;
     private final Feeders feeders;
     private final Map<Long, HostedSource> hosted = new ConcurrentSkipListMap<>();
     /** The names of the sources that are not hosted for lack of disk, by id. */
@@ -60,6 +61,7 @@ public final class CaptureNode implements Node {
                 env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES),
                 env.disk().clearedBytes());
         this.controller = new ControllerClient(env, this::onCatalog);
+        this.revocations = new RevocationSettler(env, controller);
         this.feeders = chosen != null
                 ? chosen
                 : (loop, source, intake) ->
@@ -107,6 +109,7 @@ public final class CaptureNode implements Node {
     }
 
     private void onCatalog(Catalog catalog) {
+        revocations.wake();
         for (HostedSource each : List.copyOf(hosted.values())) {
             SourceDef source = each.source();
             if (catalog.followed().stream().noneMatch(listed -> listed.id() == source.id())) {

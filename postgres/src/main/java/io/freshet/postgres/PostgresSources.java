@@ -3,16 +3,12 @@ package io.freshet.postgres;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeDetail;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
-import io.freshet.plan.TableDef;
-import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
+import io.freshet.postgres.feed.UsedNames;
 import io.freshet.postgres.server.Hold;
-import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -25,7 +21,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
@@ -139,71 +134,26 @@ public final class PostgresSources {
         }
     }
 
-    /** What a statement takes from a table. */
-    public enum Use {
-        NAME,
-        /** The labels of its columns' enums. */
-        LABELS,
-        /** Its name, and its columns with their types. */
-        COLUMNS
-    }
-
-    /** Whether the primary says that a name which is used so means something else there now. False if none answers. */
-    public boolean hasAltered(SourceDef source, Map<TableDef, Use> uses) {
-        for (SourceDef.Server server : source.servers()) {
+    /**
+     * What the names mean on the primary now. If several servers say that they are one, all must agree.
+     *
+     * @param servers those that may be the primary
+     */
+    public UsedNames.Verdict check(UsedNames names, List<SourceDef.Server> servers) {
+        List<UsedNames.Verdict> verdicts = new ArrayList<>();
+        for (SourceDef.Server server : servers) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
-                    Layout present =
-                            Publication.describe(session, source.publication()).layout();
-                    return uses.entrySet().stream()
-                            .anyMatch(use -> present.tables().stream()
-                                    .anyMatch(now -> differs(use.getKey(), use.getValue(), now)));
+                    verdicts.add(names.on(
+                            Publication.describe(session, names.source().publication())
+                                    .layout()));
                 }
             } catch (SQLException e) {
                 // Another may be the primary by now.
             }
         }
-        return false;
-    }
-
-    /** A name that is gone, or that an earlier release didn't keep, can't be taken for another table's. */
-    private static boolean differs(TableDef table, Use use, Layout.Table now) {
-        Upstream.Original original = table.original();
-        boolean hasName = now.sqlName().equals(table.sqlName());
-        boolean isAnother = original != null && original.oid() != now.oid();
-        return switch (use) {
-            case NAME -> hasName && isAnother;
-            case COLUMNS -> hasName && (isAnother || !hasItsColumns(table, now));
-            case LABELS ->
-                table.types().stream()
-                        .anyMatch(type -> now.columns().stream().anyMatch(column -> isRelabelled(type, column.type())));
-        };
-    }
-
-    private static boolean isRelabelled(SqlType before, SqlType now) {
-        return before.scalar().detail() instanceof TypeDetail.Enumeration old
-                && now.scalar().detail() instanceof TypeDetail.Enumeration present
-                && old.schema().equals(present.schema())
-                && old.name().equals(present.name())
-                && !present.labels().stream()
-                        .filter(old.labels()::contains)
-                        .toList()
-                        .equals(old.labels());
-    }
-
-    /** An enum's labels are part of its type. */
-    private static boolean hasItsColumns(TableDef table, Layout.Table now) {
-        Upstream.Original original = table.original();
-        List<Integer> numbers =
-                now.columns().stream().map(Layout.Column::number).toList();
-        return (original == null || original.numbers().equals(numbers))
-                && table.visibleColumns().stream()
-                        .map(column -> Map.entry(column.name(), column.type()))
-                        .toList()
-                        .equals(now.columns().stream()
-                                .map(column -> Map.entry(column.name(), column.type()))
-                                .toList());
+        return verdicts.stream().distinct().count() == 1 ? verdicts.getFirst() : new UsedNames.Verdict.Unknown();
     }
 
     private static boolean isPrimary(Session session) throws SQLException {

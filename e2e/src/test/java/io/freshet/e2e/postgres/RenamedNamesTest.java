@@ -94,4 +94,47 @@ class RenamedNamesTest {
                     .containsExactly("1");
         }
     }
+
+    @Test
+    void noStatementGoesByANameThatOnlyTheCatalogStillHas() throws Exception {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following database = Following.start(
+                        "unheard",
+                        servers,
+                        "CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (0)",
+                        "CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1)",
+                        "CREATE TYPE tier AS ENUM ('low'); CREATE TABLE tiers (id int PRIMARY KEY, tier tier)");
+                Connection freshet = Following.freshet().connect(1)) {
+            String create = "CREATE MATERIALIZED VIEW unheard_prices AS TABLE unheard.prices";
+            String mayRead = "SELECT relname FROM pg_class WHERE relacl::text LIKE '%unheard=r%'";
+            database.createView("unheard_tiers", "TABLE $.tiers");
+            database.read("TABLE unheard_tiers");
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
+            servers.standby().await("pg_get_wal_replay_pause_state() = 'paused'");
+            database.write(
+                    SWAP,
+                    "ALTER TABLE tiers RENAME TO archive",
+                    "ALTER TYPE tier RENAME VALUE 'low' TO 'base'; ALTER TYPE tier ADD VALUE 'low'");
+            Following.rows(freshet, "SET statement_timeout = '20s'", "CREATE ROLE unheard");
+            assertThatThrownBy(() -> Following.rows(freshet, "GRANT SELECT ON unheard.tiers TO unheard"))
+                    .hasMessageContaining("does not exist");
+            Following.rows(freshet, "GRANT SELECT ON ALL TABLES IN SCHEMA unheard TO unheard");
+            assertWaits(
+                    freshet, "CREATE MATERIALIZED VIEW unheard_low AS SELECT id FROM unheard_tiers WHERE tier = 'low'");
+
+            servers.primary().stop("fast");
+            assertWaits(freshet, create);
+            Following.rows(freshet, "REVOKE SELECT ON unheard.prices FROM unheard");
+            servers.primary().startAgain();
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_resume()");
+            assertThat(Following.rows(freshet, create, "TABLE unheard_prices")).containsExactly("1");
+            assertThat(Following.rows(freshet, mayRead)).containsExactly("archive");
+        }
+    }
+
+    private static void assertWaits(Connection freshet, String statement) throws SQLException {
+        assertThatThrownBy(() -> Following.rows(freshet, "SET statement_timeout = '2s'", statement))
+                .hasMessageContaining("statement timeout");
+        Following.rows(freshet, "SET statement_timeout = '2min'");
+    }
 }

@@ -149,7 +149,7 @@ final class StatementRunner {
             case Bound.CopyIn copy -> beforeWriting(job, copy.table()).thenApply(_ -> writes.copyIn(job, copy));
             case Bound.Define define ->
                 names.checkTables(job, define, planned.catalog())
-                        .thenApply(_ -> writes.define(define, planned.catalog()));
+                        .thenApply(checked -> writes.define(checked, planned.catalog()));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);

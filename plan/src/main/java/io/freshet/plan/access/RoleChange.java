@@ -26,4 +26,12 @@ public sealed interface RoleChange {
 
     @Tag(6)
     record SetMembership(long role, long group, boolean member) implements RoleChange {}
+
+    /** Revokes on the table that has the name, and on each that gets it before {@link SettleRevocations}. */
+    @Tag(7)
+    record RevokeByName(long role, Revocation revocation) implements RoleChange {}
+
+    /** Says that a source has a moment of this tick. */
+    @Tag(8)
+    record SettleRevocations(String source, long tickMicros) implements RoleChange {}
 }

@@ -25,7 +25,7 @@ public final class Roles {
     public static final RoleDef PUBLIC = RoleDef.named(0, "public");
 
     /** The superuser that every cluster starts with. Its password is in the cluster file, so SQL can't lock it out. */
-    public static final RoleDef FIRST_USER = new RoleDef(1, "freshet", true, true, null, List.of(), Map.of());
+    public static final RoleDef FIRST_USER = new RoleDef(1, "freshet", true, true, null, List.of(), Map.of(), null);
 
     public static final Roles INITIAL = of(List.of(PUBLIC, FIRST_USER));
 
@@ -49,7 +49,11 @@ public final class Roles {
     /** The changes that make these roles out of the initial ones. */
     public List<RoleChange> recreation() {
         List<RoleChange> changes = new ArrayList<>();
-        all().forEach(role -> changes.add(new RoleChange.Create(role)));
+        all().forEach(role -> changes.add(new RoleChange.Create(role.afresh())));
+        require(PUBLIC.id())
+                .afresh()
+                .unsettled()
+                .forEach(each -> changes.add(new RoleChange.RevokeByName(PUBLIC.id(), each)));
         require(PUBLIC.id())
                 .grants()
                 .forEach((relation, privileges) ->
@@ -115,6 +119,8 @@ public final class Roles {
                 case RoleChange.SetPassword set -> next.setPassword(set);
                 case RoleChange.SetPrivileges set -> next.setPrivileges(set, exists);
                 case RoleChange.SetMembership set -> next.setMembership(set);
+                case RoleChange.RevokeByName(long role, Revocation revocation) -> next.remember(role, revocation);
+                case RoleChange.SettleRevocations(String source, long tickMicros) -> next.settle(source, tickMicros);
             }
         }
         return next;
@@ -141,13 +147,28 @@ public final class Roles {
         RoleDef role = changeable(alter.role());
         boolean login = Objects.requireNonNullElse(alter.login(), role.login());
         boolean superuser = Objects.requireNonNullElse(alter.superuser(), role.superuser());
-        put(new RoleDef(role.id(), role.name(), login, superuser, role.password(), role.groups(), role.grants()));
+        put(new RoleDef(
+                role.id(),
+                role.name(),
+                login,
+                superuser,
+                role.password(),
+                role.groups(),
+                role.grants(),
+                role.revocations()));
     }
 
     private void setPassword(RoleChange.SetPassword set) {
         RoleDef role = changeable(set.role());
         put(new RoleDef(
-                role.id(), role.name(), role.login(), role.superuser(), set.password(), role.groups(), role.grants()));
+                role.id(),
+                role.name(),
+                role.login(),
+                role.superuser(),
+                set.password(),
+                role.groups(),
+                role.grants(),
+                role.revocations()));
     }
 
     private void setPrivileges(RoleChange.SetPrivileges set, LongPredicate exists) {
@@ -161,6 +182,23 @@ public final class Roles {
         }
         grants.entrySet().removeIf(grant -> grant.getValue().isEmpty() || !exists.test(grant.getKey()));
         put(role.withGrants(Collections.unmodifiableMap(grants)));
+    }
+
+    /** It stands for any earlier one of the same privileges and name, so a long outage can't pile them up. */
+    private void remember(long id, Revocation revocation) {
+        RoleDef role = require(id);
+        if (role.unsettled().stream().noneMatch(other -> other.covers(revocation))) {
+            Stream<Revocation> others = role.unsettled().stream().filter(other -> !revocation.covers(other));
+            put(role.withUnsettled(Stream.concat(others, Stream.of(revocation)).toList()));
+        }
+    }
+
+    private void settle(String source, long tickMicros) {
+        for (RoleDef role : List.copyOf(all())) {
+            put(role.withUnsettled(role.unsettled().stream()
+                    .filter(revocation -> !revocation.isSettledBy(source, tickMicros))
+                    .toList()));
+        }
     }
 
     private void setMembership(RoleChange.SetMembership set) {

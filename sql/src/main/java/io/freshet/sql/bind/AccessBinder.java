@@ -44,7 +44,7 @@ final class AccessBinder {
                 .<CatalogChange>map(CatalogChange.ChangeRole::new)
                 .toList();
         catalog.apply(bound);
-        return new Bound.Define(tag, bound, notices);
+        return context.define(tag, bound, notices);
     }
 
     private String create(Access.CreateRole create) {

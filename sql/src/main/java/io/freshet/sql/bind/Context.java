@@ -7,6 +7,8 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
@@ -20,7 +22,9 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,6 +48,9 @@ final class Context {
     final Set<String> systemColumns = new HashSet<>();
 
     final WholeRows rows = new WholeRows();
+
+    /** The tables that have been looked up by name, by their ids. */
+    final Map<Long, TableDef> namedTables = new LinkedHashMap<>();
 
     /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
     final Deque<CommonTable> openTables = new ArrayDeque<>();
@@ -183,6 +190,10 @@ final class Context {
                     SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + settled.type());
         }
         return settled;
+    }
+
+    Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
+        return new Bound.Define(tag, changes, notices, List.copyOf(namedTables.values()), databases.namedEnums());
     }
 
     Prepared prepared(Bound statement) {

@@ -251,11 +251,11 @@ final class DefinitionBinder {
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
         catalog.apply(changes);
-        return new Bound.Define(tag, changes, notices);
+        return context.define(tag, changes, notices);
     }
 
     static Bound skip(String tag, String reason) {
-        return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"));
+        return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"), List.of(), List.of());
     }
 
     long newId() {

@@ -102,10 +102,12 @@ final class Relations {
     }
 
     Optional<TableDef> findTable(Name name) {
-        return name.schema() == null
+        Optional<TableDef> found = name.schema() == null
                 ? Optional.empty()
                 : catalog.table(name.schema(), name.name())
                         .map(table -> permitted(table, table.id(), "table " + table.name()));
+        found.ifPresent(table -> context.namedTables.put(table.id(), table));
+        return found;
     }
 
     TableDef table(Name name) {

@@ -2,6 +2,7 @@ package io.freshet.sql.bound;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
@@ -85,8 +86,16 @@ public sealed interface Bound {
      * @param tag the command tag, such as {@code CREATE TABLE}
      * @param changes already checked against the catalog; none if IF [NOT] EXISTS left nothing to do
      * @param notices messages for the client
+     * @param namedTables those that its text names, unlike a parent's children and all the tables in a schema
+     * @param namedEnums those that its casts name
      */
-    record Define(String tag, List<CatalogChange> changes, List<String> notices) implements Bound {}
+    record Define(
+            String tag,
+            List<CatalogChange> changes,
+            List<String> notices,
+            List<TableDef> namedTables,
+            List<TypeDetail.Enumeration> namedEnums)
+            implements Bound {}
 
     /**
      * A statement about a PostgreSQL source.
