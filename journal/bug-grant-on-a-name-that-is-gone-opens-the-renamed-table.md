@@ -16,7 +16,7 @@ Two more of the kind were found by the developer, by reading:
 - The check was left out before a new source's first moment, since the first snapshot goes by names. But a snapshot on a standby can be older than the statement
   (`wrong/view-made-during-the-first-snapshot-reads-the-old-table`). It is no longer left out.
 
-**Test.** `UsedNamesTest`, and `RenamedNamesTest.noStatementGoesByANameThatOnlyTheCatalogStillHas`.
+**Test.** `UsedNamesTest`, and `RenamedNamesTest.noStatementGoesByANameThatOnlyTheCatalogStillHas`, which was seen failing without the fix. So were the two new scripts.
 
 **Cost.** During a first snapshot, a view or a `GRANT` takes a moment and one connection to the primary, and waits for the snapshot if a table that it names has been altered since `CREATE SOURCE`.
 A table with no oid in the catalog, whose identity was not made from its present oid either, can't be recognized. A statement that names it waits whenever its source is behind.
