@@ -3,6 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
+import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -80,6 +81,7 @@ final class Export implements AutoCloseable {
             };
             List<Future<Boolean>> working = copying.stream()
                     .map(session -> ended.submit(() -> {
+                        session.execute(CopyMark.LIMIT_SILENCE);
                         if (session.equals(session())) {
                             copier.work(session, bounded);
                         } else {
@@ -117,5 +119,6 @@ final class Export implements AutoCloseable {
         Session session = sessions.open(server, Duration.ZERO);
         copying.add(session);
         session.execute(Publication.BEGIN + "; SET TRANSACTION SNAPSHOT " + Session.literal(start.snapshot()));
+        bench.mark().putOn(session);
     }
 }

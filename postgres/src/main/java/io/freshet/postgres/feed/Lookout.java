@@ -4,6 +4,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Timeline;
+import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Session;
@@ -24,6 +25,7 @@ final class Lookout {
     private final SourceDef.Server server;
     private final Sessions sessions;
     private final Slot slot;
+    private final CopyMark mark;
     private final Hold hold;
     private final Runnable onLost;
     private final Semaphore pokes = new Semaphore(0);
@@ -32,10 +34,11 @@ final class Lookout {
     private long finishedNanos = System.nanoTime();
 
     /** @param onLost called when the server closes the session, or stays silent for long */
-    Lookout(SourceDef.Server server, Sessions sessions, Slot slot, Hold hold, Runnable onLost) {
+    Lookout(SourceDef.Server server, Sessions sessions, Slot slot, CopyMark mark, Hold hold, Runnable onLost) {
         this.server = server;
         this.sessions = sessions;
         this.slot = slot;
+        this.mark = mark;
         this.hold = hold;
         this.onLost = onLost;
     }
@@ -44,6 +47,10 @@ final class Lookout {
     void watch() throws InterruptedException {
         while (true) {
             try (Session session = sessions.openForReplication(server, TIMEOUT)) {
+                // Only at first, since a leader that has been deposed meanwhile would end its successor's.
+                if (latest() == null) {
+                    mark.endOthers(session);
+                }
                 for (Sighting last = null; ; rest()) {
                     last = look(session, last);
                     finish(last, null, last.atNanos());

@@ -11,6 +11,7 @@ import io.freshet.postgres.log.Feeder;
 import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -91,13 +92,16 @@ public final class PostgresFeeder implements Feeder {
         this.intake = intake;
         this.watching = new Sessions(env.config());
         Slot slot = Slot.of(source, cluster);
+        CopyMark mark = CopyMark.ofNewLeader(slot);
         LogWriter log = new LogWriter(env, intake);
-        Servers servers = new Servers(source, watching, slot, Hold.of(source, cluster), log::standing, this::onLost);
+        Servers servers =
+                new Servers(source, watching, slot, mark, Hold.of(source, cluster), log::standing, this::onLost);
         Hastener hastener = new Hastener(watching, servers);
         this.bench = new Workbench(
                 env,
                 source,
                 slot,
+                mark,
                 log,
                 new Outbox(),
                 servers,

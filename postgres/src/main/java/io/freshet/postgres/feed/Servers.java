@@ -3,6 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -37,13 +38,14 @@ final class Servers {
             SourceDef source,
             Sessions sessions,
             Slot slot,
+            CopyMark mark,
             Hold hold,
             Supplier<Standing> log,
             Consumer<SourceDef.Server> onLost) {
         this.source = source;
         this.log = log;
         for (SourceDef.Server server : source.servers()) {
-            lookouts.put(server, new Lookout(server, sessions, slot, hold, () -> onLost.accept(server)));
+            lookouts.put(server, new Lookout(server, sessions, slot, mark, hold, () -> onLost.accept(server)));
         }
     }
 

@@ -3,6 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
@@ -20,6 +21,7 @@ record Workbench(
         Env env,
         SourceDef source,
         Slot slot,
+        CopyMark mark,
         LogWriter log,
         Outbox outbox,
         Servers servers,
