@@ -1,6 +1,7 @@
 package io.freshet.e2e.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.time.Duration;
@@ -14,6 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RerunsTest {
     private static final int ROUNDS = 8;
     private static final String BUMP = "UPDATE orders.contested SET n = n + 1 WHERE id = 1";
+    private static final String READ = "SELECT n FROM orders.contested WHERE id = 1";
+    private static final String LONG_READ =
+            "SELECT n, repeat('x', 1000) FROM orders.contested, generate_series(1, 400) WHERE id = 1";
+    private static final String NAP = "SELECT pg_sleep(0.02)";
 
     private Client client;
 
@@ -36,6 +41,8 @@ class RerunsTest {
     @ValueSource(
             strings = {
                 "BEGIN; " + BUMP + " RETURNING n; COMMIT",
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; " + READ + "; " + NAP + "; " + READ + "; " + BUMP + "; COMMIT",
+                LONG_READ + "; " + NAP + "; " + BUMP,
                 "PREPARE p AS " + BUMP + " RETURNING n; EXECUTE p; DEALLOCATE p; SELECT pg_sleep(0.02)",
                 "UPDATE orders.contested SET n = 1 WHERE id = 2; COMMIT; " + BUMP
                         + " RETURNING n; SELECT pg_sleep(0.02)",
@@ -89,6 +96,34 @@ class RerunsTest {
                         .await("Z");
                 assertThat(wire.transcript()).endsWith("C UPDATE 1 ", "Z I");
             }
+        }
+    }
+
+    @Test
+    void aPipelineThatReadsMuchFirst() throws Exception {
+        try (Wire wire = WireScripts.toGateway();
+                Rivals _ = new Rivals(BUMP, Integer.MAX_VALUE)) {
+            for (int round = 0; round < ROUNDS; round++) {
+                wire.transcript().clear();
+                wire.run(LONG_READ).run(NAP).run(READ).run(BUMP).sync().await("Z");
+                assertThat(wire.transcript()).endsWith("C UPDATE 1 ", "Z I");
+            }
+        }
+    }
+
+    @Test
+    void aBlocksReadsConflictOnlyOnceItWritesToTheirSource() throws SQLException {
+        try (Client other = Client.simple(1)) {
+            client.run("BEGIN", READ, "SAVEPOINT s");
+            for (int round = 1; round <= 2; round++) {
+                other.run(BUMP);
+                assertThat(client.value(READ)).isEqualTo("" + round);
+            }
+            client.run("ROLLBACK TO s");
+            assertThatThrownBy(() -> client.run(BUMP, "COMMIT"))
+                    .extracting("SQLState")
+                    .isEqualTo("40001");
+            assertThat(other.value(READ)).isEqualTo("2");
         }
     }
 

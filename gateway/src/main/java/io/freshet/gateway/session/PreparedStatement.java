@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 record PreparedStatement(@Nullable CachedStatement statement, Shape shape, long bytes) {
     boolean mayWrite() {
-        return statement != null
-                && switch (statement.syntax()) {
-                    case Statement.Insert _,
-                            Statement.Update _,
-                            Statement.Delete _,
-                            Statement.Truncate _,
-                            Command.Execute _ -> true;
-                    default -> false;
-                };
+        return statement != null && mayWrite(statement);
+    }
+
+    static boolean mayWrite(CachedStatement statement) {
+        return switch (statement.syntax()) {
+            case Statement.Insert _, Statement.Update _, Statement.Delete _, Statement.Truncate _, Command.Execute _ ->
+                true;
+            default -> false;
+        };
     }
 }

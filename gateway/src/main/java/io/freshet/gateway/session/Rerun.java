@@ -69,9 +69,12 @@ final class Rerun {
         }
         if (!isPossible() || requestBytes > MAX_REQUEST_BYTES || !memory.tryKeep(requestBytes)) {
             forget();
+        } else if (request instanceof Frontend.Execute && isWriteAhead()) {
+            noteWrite();
         }
     }
 
+    /** The transaction writes, or has a write among the statements that have arrived. */
     void noteWrite() {
         writes = true;
         if (isPossible()) {
@@ -81,13 +84,14 @@ final class Rerun {
 
     /** Whether a Flush should be left to the Sync, which has arrived. Nothing could be taken back after it. */
     boolean defersFlush() {
-        if (!isPossible() || !session.inbox.hasSync()) {
-            return false;
-        }
-        if (!writes && writeFollows == null) {
+        return isPossible() && session.inbox.hasSync() && (writes || isWriteAhead());
+    }
+
+    private boolean isWriteAhead() {
+        if (!writes && writeFollows == null && session.inbox.hasSync()) {
             writeFollows = session.inbox.upToSync().anyMatch(this::mayWrite);
         }
-        return writes || Boolean.TRUE.equals(writeFollows);
+        return Boolean.TRUE.equals(writeFollows);
     }
 
     /** This goes by a text's first word, since a wrong guess only delays an answer. */

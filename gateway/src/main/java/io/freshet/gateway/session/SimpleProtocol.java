@@ -19,6 +19,7 @@ import io.freshet.sql.ast.Template;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The Query message: any number of statements, in one implicit transaction unless they say otherwise. */
 final class SimpleProtocol {
@@ -109,6 +110,11 @@ final class SimpleProtocol {
             Backend.signal(session.output.buffer(), Backend.Signal.EMPTY_QUERY);
         }
         session.inScript = invocations.size() > 1;
+        int lastWrite = IntStream.range(1, invocations.size())
+                .filter(index ->
+                        PreparedStatement.mayWrite(invocations.get(index).statement()))
+                .max()
+                .orElse(0);
         int[] next = {0};
         int[] transactionStart = {0};
         return Futures.repeat(() -> {
@@ -116,6 +122,9 @@ final class SimpleProtocol {
             boolean more = index < invocations.size();
             if (more && session.rerun.markIfIdle()) {
                 transactionStart[0] = index;
+                if (index < lastWrite) {
+                    session.rerun.noteWrite();
+                }
             }
             return session.step(job -> more ? run(job, invocations.get(index)) : session.transactions.sync(job))
                     .thenApply(_ -> more)

@@ -21,7 +21,7 @@ record Scans(Job job, String source, List<Operation> reads) {
     /** How long commits wait for a lone statement between two of its reads. Sending a read's rows takes part of that. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** Reads as a transaction of its own, which must not conflict. {@code work} has done nothing yet. */
+    /** Reads as a transaction of its own, which must not conflict. */
     CompletableFuture<List<List<RowBatch>>> alone(SourceWork work) {
         return work.executeAlone(job, source, reads).thenApply(this::held).exceptionallyCompose(failure -> {
             if (!maySplitHelp(failure)) {
@@ -43,6 +43,18 @@ record Scans(Job job, String source, List<Operation> reads) {
             job.memory().add(-byteSize(rows));
             return singlyAlone(work);
         });
+    }
+
+    /** Reads as part of a transaction whose statements each see the latest. Earlier answers matter only if it writes there. */
+    CompletableFuture<List<List<RowBatch>>> latest(SourceWork work) {
+        if (work.isOutdated(source)) {
+            return alone(work);
+        }
+        return within(work)
+                .exceptionallyCompose(
+                        failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) && work.outdate(source)
+                                ? alone(work)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Reads as part of an open transaction. */

@@ -17,6 +17,7 @@ import io.freshet.source.TransactionResult.Effect;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +38,9 @@ public final class SourceWork {
 
     /** The sources that the transaction's DDL has been prepared at. */
     private final Set<String> prepared = new TreeSet<>();
+
+    /** The sources at which an answer no longer holds. The transaction may read on there, but not write. */
+    private final Set<String> outdated = new TreeSet<>();
 
     private @Nullable ReplicaReads replicaReads;
 
@@ -75,8 +79,32 @@ public final class SourceWork {
                     "a transaction writes to one source: this one has written to \"" + target
                             + "\", and can't write to \"" + source + "\"");
         }
+        requireCurrent(source);
         target = source;
         tied = true;
+    }
+
+    /** Gives up what was read of a source, unless the commit depends on that. */
+    boolean outdate(String source) {
+        if (source.equals(target) || prepared.contains(source)) {
+            return false;
+        }
+        outdated.add(source);
+        Optional.ofNullable(open.remove(source)).ifPresent(io.freshet.source.Transaction::abandon);
+        histories.count();
+        return true;
+    }
+
+    boolean isOutdated(String source) {
+        return outdated.contains(source);
+    }
+
+    private void requireCurrent(String source) {
+        if (isOutdated(source)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "another transaction has changed what this one read of source \"" + source + "\"");
+        }
     }
 
     /** Whether a write to this source would make it the target. */
@@ -141,6 +169,7 @@ public final class SourceWork {
     /** Runs what DDL needs of each source, after all that was read there. It commits with the transaction's writes. */
     CompletableFuture<Done> prepare(Job job, Map<String, List<Operation>> bySource) {
         return inTurn(settle(job), new TreeSet<>(bySource.keySet()), source -> {
+            requireCurrent(source);
             prepared.add(source);
             return (source.equals(target) ? Futures.done() : checkReplicaReads(job, source))
                     .thenCompose(_ -> execute(job, source, bySource.getOrDefault(source, List.of())));

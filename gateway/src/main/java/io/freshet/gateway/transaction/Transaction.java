@@ -232,7 +232,7 @@ public final class Transaction implements ReadScope {
 
     @Override
     public @Nullable Snapshot snapshot() {
-        if (snapshot == null && !isSingleStatement() && (readOnly || !isolation.startsWith("read "))) {
+        if (snapshot == null && !isSingleStatement() && isRepeatable()) {
             snapshot = new Snapshot(cluster);
         }
         return snapshot;
@@ -257,7 +257,14 @@ public final class Transaction implements ReadScope {
     @Override
     public CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads) {
         Scans scans = new Scans(job, source, reads);
-        return isSingleStatement() && sources.isUntouched() ? scans.alone(sources) : scans.within(sources);
+        if (isSingleStatement() && sources.isUntouched()) {
+            return scans.alone(sources);
+        }
+        return isRepeatable() ? scans.within(sources) : scans.latest(sources);
+    }
+
+    private boolean isRepeatable() {
+        return readOnly || !isolation.startsWith("read ");
     }
 
     /** What brings back the modes that it has now. */

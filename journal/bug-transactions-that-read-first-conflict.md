@@ -1,0 +1,15 @@
+# Transactions that read first got 40001
+
+**How it showed.** A tester who had not written the code found two cases, with no fault. A plain `BEGIN` with two reads failed if the first one's row changed in between, though it wrote nothing (`block-that-only-reads-a-source-conflicts`).
+And a query string or pipeline that read twice, or much, before its write failed 38 to 40 times of 40 (`query-string-that-reads-first-conflicts`).
+
+**Cause.** Every read at a primary joins a transaction there, whose earlier answers are checked with each request. And `Rerun` held answers and ran a transaction again only once it had reached a write.
+
+**Fix.** Under `READ COMMITTED`, a read that finds an earlier answer changed gives that source's part up, and reads alone from then on. The `40001` comes if the transaction then writes there, or its DDL needs that source.
+`Rerun` now looks for a write among the statements that have arrived.
+
+**Test.** Four cases of `RerunsTest`, seen failing without the fix. Both scripts pass.
+
+**Cost.** Two reads of a plain block can now see different states, as the manual says and as in PostgreSQL. They used to agree or fail.
+
+**Left.** Above `READ COMMITTED` the second read still gives `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read.
