@@ -22,7 +22,9 @@ LEAST_LANES_TO_CHECK = 3
 SECONDS_A_SCRIPT = 900
 OK, BUG, NOT_REACHED = "ok", "BUG", "NOT REACHED"
 # When the shell ends, the kernel ends every other process of these namespaces, and undoes their mounts. It also reaps killed nodes.
-NAMESPACES = ["unshare", "--pid", "--ipc", "--mount-proc", "--kill-child", "bash", "-c", '"$@"; exit $?', "-"]
+# libfaketime names its shared memory by process id, and exits if it meets another namespace's.
+SHELL = 'mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?'
+NAMESPACES = ["unshare", "--pid", "--ipc", "--mount-proc", "--kill-child", "bash", "-c", SHELL, "-"]
 
 
 @dataclass(frozen=True)
