@@ -22,6 +22,9 @@ For the first time it now takes a majority to overrule the voters. [Later ties h
 Until *t* no node can tell them apart, so it does the same in both. If it has followed by then, the second run's `now()` is ahead and may not go back (P4, P17). If it has not, the first run's is
 three hours behind, with every clock right. That holds for any *t*, so one of the two must fail. A reboot of every voter's machine, with most machines' clocks ahead, is in the same way just an outage.
 
+The two scripts are these runs, with *t* = 45 s. One must have the row by then. The other must not have it 10 s later, with no write between, and its query `due < now()` only gains rows as time goes on.
+So passing both takes a view's time back, whatever the mechanism. A second developer checked this afresh, and found no way round.
+
 The last fix failed the first run, and this one fails the second: a cluster whose clocks are all right must become right, and all of them being wrong is a fault that is not survived.
 **So a case that the last fix had closed is open again:** all clocks ahead by an hour for 40 s, say. `long-clock-jump-leaves-now-ahead` still passes because a day is doubted for four minutes.
 The rate of 10 s an hour is not derived from anything. It is the longest doubt at which three hours are followed after 30 s, as they were before the last fix.
@@ -34,6 +37,8 @@ The rate of 10 s an hour is not derived from anything. It is the longest doubt a
 | Following at once when several machines agree | One bad time server sets them all. |
 | Doubting an outage that no uptime measures | Views over `now()` would be stale after every reboot, with every clock right. |
 | The hardware clock as a witness | Setting the time often sets it too. Not tried. |
+| The kernel's word that its clock is synchronised, a followed PostgreSQL's clock, or a time server | Each is one more clock. One bad time server sets them all, and the two runs are again alike. Not tried. |
+| Making the views again by themselves once the clocks are back | A reader of the name would see its frontier go back (P4), and every subscriber would be cut off, on the word of clocks that have just been wrong. |
 | Letting `now()` go back while the frontier's `time` goes on | They are promised to be the same. |
 
 **Tests.** `ClockSimulationTest`. Its old tests moved only the voters' clocks, which the other machines now outvote, so they move every node's. The one that expected time to gain on a wild

@@ -23,3 +23,16 @@ No client can tell those two cases apart until the controller returns. The sourc
 **What can't be fixed.** If a replica is away or has restarted too, the source still waits for the controller. Take two runs. In one, these nodes restart on their own folders. In the other, they commit on, a view shows that,
 and they restart on copies from before, while the other replica lags. Every running node of the source has the same state in both, so whatever it does in the first it does in the second. There, taking a write gives a position
 that a view has shown to another commit, and makes the lost commits unrecoverable. The release took that risk.
+
+That argument covers only what the source's nodes hold in their folders. A second developer went through the witnesses outside them, by reasoning alone. For each there is a run in which it vouches for old copies.
+
+| witness | the run that it gets wrong |
+| --- | --- |
+| The view stores, or the workers | They know only what views have read. With a view that is stopped or behind, or a table that has none, any number of acknowledged commits can be missing. |
+| The gateways | The commits went through one that has restarted since, or is away. |
+| A file's inode or times | A volume that is rolled back to a snapshot has them as they were. |
+| A mark of the last synced entry in the machine's memory, such as `/dev/shm` | The folders are copied to new machines, which take over the names and commit on. The move is then undone, and the old machines still have folders and marks that agree. It would pass the script, which only kills processes, but says nothing after a reboot. |
+| A mark of an orderly stop | It is copied with the folder. |
+| Fresh positions for the new commits | No position is used twice, but reads and writes go by tables that lack acknowledged commits, and the two histories can't be joined again. |
+
+Only something that every moment passes through, and that has not restarted with the source, can tell the runs apart. That is the controller. Waiting costs time, and each of these can cost acknowledged commits.
