@@ -60,7 +60,9 @@ final class ApplyCommand extends ClusterCommand {
         ClusterConfig file = cluster.config();
         require(file.epoch() == 0, "this cluster has run already");
         Layout.requireSourceNames(layout.sources());
-        ClusterConfig placed = file.withLayout(layout).withNodes(Placer.found(layout, file.nodes()));
+        ClusterConfig placed = file.withLayout(layout)
+                .withNodes(Placer.found(layout, file.nodes()))
+                .foundedNow();
         placed.save(cluster.folder().configFile());
         cluster.folder().saveUrl(placed);
         out().printf(

@@ -70,6 +70,7 @@ final class InitCommand extends ClusterCommand {
                 pools, sources, Math.clamp(machines.zoneCount(), 2, 3), gateways, workers, gateways, port));
         ClusterConfig config = Logins.withNewPassword(ClusterConfig.of(Placer.found(layout, List.of())))
                 .withLayout(layout)
+                .foundedNow()
                 .withAllowFaults(allowFaults);
         for (Map.Entry<String, String> setting : settings.entrySet()) {
             config = config.withSetting(setting.getKey(), setting.getValue());

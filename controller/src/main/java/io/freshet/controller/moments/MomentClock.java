@@ -25,17 +25,19 @@ public final class MomentClock {
     private static final int SLOWEST_PACE = 10;
     private static final String WAY_OUT = " To set it at once, drop every view that uses now() and create them again";
 
-    /** The clocks have been at least this far ahead, ever since that tick. */
-    private record Doubt(long leapMicros, long sinceTick) {}
-
     private final VoterClocks clocks;
+    private final MachineClocks machines;
     private final LongSupplier tickMicros;
     private final MomentLog log;
     private final BooleanSupplier isRead;
+    private final Doubt doubt = new Doubt(this::doubtMicros);
+    private final Doubt doubtAmongHeard = new Doubt(this::doubtAmongHeardMicros);
     private long timeMicros;
     private long readAtTick;
     private long sleptMicros;
-    private @Nullable Doubt doubt;
+
+    /** The part of an outage that the ticks have counted, and the time not yet. */
+    private long guessedMicros;
 
     /** The voters' clocks less the time, at the last reading. */
     private long gapMicros;
@@ -43,11 +45,18 @@ public final class MomentClock {
     /** Whether the machines' clocks were then with the time, and not with the voters'. */
     private boolean isDisputed;
 
+    /** Whether only machines that didn't answer then held a leap back. */
+    private boolean lacksWitnesses;
+
+    /** Whether the time may have been taken while some machine was away, as when a new cluster's machines start in turn. */
+    private boolean isProvisional;
+
     private boolean isSet;
 
     /** {@code isRead} tells whether any view uses the time. */
     public MomentClock(VoterClocks clocks, LongSupplier tickMicros, MomentLog log, BooleanSupplier isRead) {
         this.clocks = clocks;
+        this.machines = clocks.machines();
         this.tickMicros = tickMicros;
         this.log = log;
         this.isRead = isRead;
@@ -55,6 +64,7 @@ public final class MomentClock {
         this.readAtTick = log.latestTickMicros();
         this.sleptMicros = clocks.sleptMicros();
         this.isSet = log.lastSeq() > 0;
+        this.isProvisional = log.keepsAfter(0);
     }
 
     /** Whether the time was far from the wall clocks' when it was last read. */
@@ -77,7 +87,7 @@ public final class MomentClock {
         long tick = tickMicros();
         long elapsed = Math.max(tick - readAtTick, 0);
         if (!isSet) {
-            OptionalLong first = clocks.machines().firstTime(wall);
+            OptionalLong first = machines.firstTime(wall);
             if (first.isEmpty()) {
                 return first;
             }
@@ -85,8 +95,10 @@ public final class MomentClock {
             elapsed = 0;
             isSet = true;
         }
+        long guessed = Math.clamp(clocks.ticks().guessedUpToMicros() - readAtTick, 0, elapsed);
+        guessedMicros += guessed;
         readAtTick = tick;
-        advance(wall, elapsed);
+        advance(wall, elapsed - guessed);
         gapMicros = wall - timeMicros;
         return OptionalLong.of(timeMicros);
     }
@@ -103,6 +115,11 @@ public final class MomentClock {
             return null;
         }
         String time = ". now() is at " + Instant.ofEpochSecond(timeMicros / 1_000_000);
+        if (lacksWitnesses) {
+            return Watch.CLOCKS + ", which have leapt forward while too many machines are away to bear that out" + time
+                    + ", and follows once they are back or drained, or the leap has lasted "
+                    + doubtAmongHeardMicros(gapMicros) / 1_000_000 + " s." + WAY_OUT;
+        }
         if (isDisputed) {
             return Watch.CLOCKS + ", which half or more of the cluster's machines disagree with" + time
                     + ", and keeps its pace";
@@ -117,18 +134,19 @@ public final class MomentClock {
     private void advance(long wall, long elapsed) {
         long expected = timeMicros + elapsed;
         expected += sleepWithin(wall - expected);
-        long target = Math.abs(wall - expected) <= LEAP_MICROS
-                ? wall
-                : clocks.machines().bearOut(expected, wall).orElse(expected);
+        expected += outageWithin(expected, wall);
+        expected += lastingAmongHeard(expected, wall);
+        long target = revise(
+                Math.abs(wall - expected) <= LEAP_MICROS
+                        ? wall
+                        : machines.bearOut(expected, wall).orElse(expected),
+                wall);
         long leap = target - expected;
         isDisputed = Math.abs(leap) <= LEAP_MICROS;
-        long next;
-        if (leap > LEAP_MICROS) {
-            next = expected + lastingPartOf(leap);
-        } else {
-            doubt = null;
-            next = Math.clamp(target, timeMicros + Math.min(elapsed, LEAP_MICROS) / SLOWEST_PACE, expected + elapsed);
-        }
+        long lasting = doubt.lastingPartOf(leap, readAtTick);
+        long next = leap > LEAP_MICROS
+                ? expected + lasting
+                : Math.clamp(target, timeMicros + Math.min(elapsed, LEAP_MICROS) / SLOWEST_PACE, expected + elapsed);
         // The log is further if a view was created just before the time would have been set back.
         timeMicros = Math.max(next, log.timeMicros());
         if (timeMicros - target > LEAP_MICROS && !isRead.getAsBoolean()) {
@@ -143,13 +161,46 @@ public final class MomentClock {
         return slept;
     }
 
-    private long lastingPartOf(long leap) {
-        Doubt held = doubt == null
-                ? new Doubt(leap, readAtTick)
-                : new Doubt(Math.min(doubt.leapMicros(), leap), doubt.sinceTick());
-        boolean hasLasted = readAtTick - held.sinceTick() > doubtMicros(held.leapMicros());
-        doubt = hasLasted ? null : held;
-        return hasLasted ? held.leapMicros() : 0;
+    /** How much of the gap is an outage whose length was guessed, and that most machines now bear out. */
+    private long outageWithin(long expected, long wall) {
+        guessedMicros = Math.clamp(wall - expected, 0, guessedMicros);
+        if (guessedMicros <= LEAP_MICROS) {
+            return 0;
+        }
+        long borneOut = machines.bearOut(expected, expected + guessedMicros).orElse(expected) - expected;
+        guessedMicros -= borneOut;
+        return borneOut;
+    }
+
+    /** How much of a leap to follow though the machines that are away hold it back. They may be gone for good. */
+    private long lastingAmongHeard(long expected, long wall) {
+        OptionalLong heard =
+                wall - expected > LEAP_MICROS ? machines.bearOutAmongHeard(expected, wall) : OptionalLong.of(expected);
+        if (heard.isEmpty()) {
+            return 0;
+        }
+        long heardMicros = heard.getAsLong();
+        lacksWitnesses = heardMicros - expected > LEAP_MICROS
+                && heardMicros - machines.bearOut(expected, wall).orElse(expected) > LEAP_MICROS;
+        long lasting = doubtAmongHeard.lastingPartOf(lacksWitnesses ? heardMicros - expected : 0, readAtTick);
+        isProvisional |= lasting > 0;
+        return lasting;
+    }
+
+    /** Lowers the target to what machines that were away say, as long as no view has read the time that was taken without them. */
+    private long revise(long target, long wall) {
+        isProvisional = isProvisional && !isRead.getAsBoolean();
+        OptionalLong first = isProvisional ? machines.firstTime(wall) : OptionalLong.empty();
+        if (first.isEmpty()) {
+            return target;
+        }
+        isProvisional = !machines.areAllHeard();
+        return Math.min(target, wall) - first.getAsLong() > LEAP_MICROS ? first.getAsLong() : target;
+    }
+
+    /** So few clocks may put the time ahead by no more than they have been wrong for, and hold it back for no longer. */
+    private long doubtAmongHeardMicros(long leap) {
+        return isRead.getAsBoolean() ? Math.max(DOUBT_MICROS, leap) : DOUBT_MICROS;
     }
 
     private long doubtMicros(long leap) {

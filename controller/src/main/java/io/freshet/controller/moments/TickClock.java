@@ -18,6 +18,11 @@ public final class TickClock {
     /** The same offset, by what some voter noted before it restarted. */
     private @Nullable Long recalledOffsetMicros;
 
+    /** The end of the last outage whose length too few machines bore out. Lag counts it, but the time may not. */
+    private long guessedUpToMicros;
+
+    private long loggedMicros;
+
     TickClock(Env env) {
         this.env = env;
         this.offsetMicros = -env.nanoTime() / 1000;
@@ -27,15 +32,34 @@ public final class TickClock {
         return offsetMicros + env.nanoTime() / 1000;
     }
 
-    /** The clock has shown this, who knows how long ago: a logged moment may be from before an outage. */
+    /** A logged moment has this tick, from who knows how long ago: it may be from before an outage. */
     public void passed(long tickMicros) {
+        loggedMicros = Math.max(loggedMicros, tickMicros);
+        reach(tickMicros);
+    }
+
+    private void reach(long tickMicros) {
         offsetMicros += Math.max(0, tickMicros - micros());
     }
 
     /** The clock shows this now, or did a message's flight ago. */
     void set(long tickMicros) {
-        passed(tickMicros);
+        reach(tickMicros);
         set = true;
+    }
+
+    /** The clock got from the last logged moment to this by a guess. */
+    void guessed(long tickMicros) {
+        guessedUpToMicros = Math.max(guessedUpToMicros, tickMicros);
+    }
+
+    long guessedUpToMicros() {
+        return guessedUpToMicros;
+    }
+
+    /** Whether there is a guess between the last logged moment and now. */
+    boolean isGuess() {
+        return guessedUpToMicros > loggedMicros;
     }
 
     /** By some machine's uptime, the clock would show this had it been kept going. An old note gives too little. */

@@ -60,8 +60,9 @@ final class TickNote {
         }
     }
 
+    /** The next process would take a guess for a measurement. */
     private void renew() {
-        if (ticks.isSet() && !isWriting) {
+        if (ticks.isSet() && !ticks.isGuess() && !isWriting) {
             env.uptime().ifPresent(this::renew);
         }
     }

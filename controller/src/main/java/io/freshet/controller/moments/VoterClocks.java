@@ -29,7 +29,8 @@ public final class VoterClocks {
     private record Reading(
             long wallMicros,
             @Nullable Long tickMicros,
-            @Nullable Long recalledTickMicros) {}
+            @Nullable Long recalledTickMicros,
+            @Nullable Long guessedTickMicros) {}
 
     private final Env env;
     private final TickClock ticks;
@@ -47,8 +48,11 @@ public final class VoterClocks {
         Calls.serve(
                 env.network(),
                 PROTOCOL,
-                (_, reply) -> reply.accept(
-                        new Reading(env.wallMicros(), ticks.isSet() ? ticks.micros() : null, ticks.recalledMicros())));
+                (_, reply) -> reply.accept(new Reading(
+                        env.wallMicros(),
+                        ticks.isSet() ? ticks.micros() : null,
+                        ticks.recalledMicros(),
+                        ticks.guessedUpToMicros())));
         for (String voter : env.config().names(Role.CONTROLLER)) {
             if (!voter.equals(env.self().name())) {
                 Peer peer = new Peer(new CallClient<>(env, voter, PROTOCOL));
@@ -75,29 +79,37 @@ public final class VoterClocks {
     /** Sets the monotonic clock if no voter has kept it going, as when all have restarted, and returns whether it is set. */
     boolean measureOutage(MomentLog log) {
         if (!ticks.isSet()) {
-            medianMicros()
-                    .ifPresent(wall ->
-                            outageMicros(log, wall).ifPresent(outage -> ticks.set(log.latestTickMicros() + outage)));
+            medianMicros().ifPresent(wall -> measureOutage(log, wall));
+        } else if (ticks.isGuess()) {
+            ticks.passed(log.latestTickMicros());
         }
         return ticks.isSet();
     }
 
     /** How long ago the last moment was. The voters' clocks tell, if an uptime bears them out, or else other machines' clocks. */
-    private OptionalLong outageMicros(MomentLog log, long wall) {
+    private void measureOutage(MomentLog log, long wall) {
+        long last = log.latestTickMicros();
         long claimed = log.lastSeq() == 0 ? 0 : wall - log.timeMicros();
-        if (claimed <= MomentClock.LEAP_MICROS) {
-            return OptionalLong.of(claimed);
-        }
         Long recalled = ticks.recalledMicros();
-        if (recalled != null) {
-            long measured = recalled - log.latestTickMicros();
-            return OptionalLong.of(claimed - measured > MomentClock.LEAP_MICROS ? measured : claimed);
+        if (claimed <= MomentClock.LEAP_MICROS) {
+            ticks.set(last + claimed);
+        } else if (recalled != null) {
+            ticks.set(last + claimed - recalled > MomentClock.LEAP_MICROS ? recalled : last + claimed);
+        } else {
+            machines.bearOutAmongHeard(log.timeMicros(), wall).ifPresent(heard -> endOutageAt(log, heard));
         }
-        OptionalLong witnessed = machines.bearOut(log.timeMicros(), wall);
-        boolean isTooEarly = !machines.isWellWitnessed() && env.nanoTime() - startedNanos < WITNESS_PATIENCE.toNanos();
-        return witnessed.isEmpty() || isTooEarly
-                ? OptionalLong.empty()
-                : OptionalLong.of(witnessed.getAsLong() - log.timeMicros());
+    }
+
+    /** No view may wait long for the machines that are away, so without them the outage's length is a guess. */
+    private void endOutageAt(MomentLog log, long heardMicros) {
+        if (machines.isWellWitnessed() || env.nanoTime() - startedNanos >= WITNESS_PATIENCE.toNanos()) {
+            long tick = log.latestTickMicros() + heardMicros - log.timeMicros();
+            long witnessed = machines.bearOut(log.timeMicros(), heardMicros).orElse(log.timeMicros());
+            if (heardMicros - witnessed > MomentClock.LEAP_MICROS) {
+                ticks.guessed(tick);
+            }
+            ticks.set(tick);
+        }
     }
 
     /** How long this voter's machine has slept, since some time that doesn't change. */
@@ -135,6 +147,9 @@ public final class VoterClocks {
                     offsetMicros = reading.wallMicros() - env.nanoTime() / 1000;
                     if (reading.tickMicros() != null) {
                         ticks.set(reading.tickMicros());
+                    }
+                    if (reading.guessedTickMicros() != null) {
+                        ticks.guessed(reading.guessedTickMicros());
                     }
                     if (reading.recalledTickMicros() != null) {
                         ticks.recall(reading.recalledTickMicros());

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -170,6 +171,11 @@ public record ClusterConfig(
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
         return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores);
+    }
+
+    /** This cluster as founded now. That is a third opinion, if its machines' clocks disagree when it first starts. */
+    public ClusterConfig foundedNow() {
+        return withSetting(ClusterSetting.HISTORY_FOUNDED.name(), Instant.now().getEpochSecond());
     }
 
     /** A setting's value, or its default. */

@@ -39,6 +39,9 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", HEAP / 3);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
+    /** When the nodes were first placed, in seconds since 1970 by the clock of whoever did that, or 0 if it isn't known. */
+    public static final ClusterSetting<Long> HISTORY_FOUNDED = count("history.founded", 0, 0, ANY);
+
     /**
      * By default it is off on loopback, whose traffic never leaves the machine, so that a local cluster needs no certificates.
      * It gains privacy, not speed: its cost to commits was lost in the noise (journal/consensus-library.md). Turn it on there
