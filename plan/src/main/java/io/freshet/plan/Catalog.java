@@ -330,6 +330,15 @@ public final class Catalog {
         return ahead;
     }
 
+    /** With the closing switches made, for a new history. Until then, views may be planned for tables that are gone. */
+    public Catalog switched() {
+        Map<Long, Frontier> closing = new HashMap<>();
+        replacements.drafts().stream()
+                .filter(replacements::isClosing)
+                .forEach(draft -> closing.put(draft.id(), Frontier.EMPTY));
+        return apply(new CatalogChange.SwitchViews(0, closing));
+    }
+
     public Catalog apply(CatalogChange change) {
         return apply(List.of(change));
     }

@@ -49,14 +49,30 @@ class FollowedTablesTest {
                 .isFalse();
     }
 
+    @Test
+    void aNewHistoryTakesTheDefinitionsThatAChangeOfTablesHasForced() {
+        ViewDef failed = VIEW.failed(9, "its table is gone");
+        Catalog closing = catalogOf(BOUND)
+                .apply(new CatalogChange.CreateView(VIEW))
+                .apply(new CatalogChange.FollowTables(
+                        1, 1, List.of(), List.of(new CatalogChange.Replanned(VIEW.id(), failed))));
+
+        assertThat(closing.views()).containsExactly(VIEW);
+        assertThat(closing.switched().views()).extracting(ViewDef::plan).containsExactly(failed.plan());
+    }
+
     private static TableDef table(long id, String name, ColumnDef... columns) {
         return new TableDef(id, "shop", name, List.of(columns), List.of(0));
     }
 
     private static FollowedTables having(TableDef table) {
-        return new FollowedTables(Catalog.empty(List.of())
+        return new FollowedTables(catalogOf(table));
+    }
+
+    private static Catalog catalogOf(TableDef table) {
+        return Catalog.empty(List.of())
                 .apply(List.of(
                         new CatalogChange.CreateSource(new SourceDef(1, "shop", List.of(), "p", 0, 0)),
-                        new CatalogChange.CreateTable(table))));
+                        new CatalogChange.CreateTable(table)));
     }
 }

@@ -225,7 +225,7 @@ public final class NewHistory {
     }
 
     private List<CatalogChange> definitions(ClusterConfig config) {
-        Catalog catalog = Catalog.of(manifest.catalog());
+        Catalog catalog = Catalog.of(manifest.catalog()).switched();
         List<CatalogChange> changes = new ArrayList<>();
         // A PostgreSQL source has no rows in the backup, and starts with a new snapshot.
         catalog.followed()
