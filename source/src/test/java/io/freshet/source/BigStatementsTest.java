@@ -268,4 +268,21 @@ class BigStatementsTest {
         assertThat(state(source.commit("DELETE FROM s.t WHERE id = 1"))).isEqualTo("ok");
         assertThat(state(source.commit(idle, "DELETE FROM s.t WHERE id = 3"))).isEqualTo("40001");
     }
+
+    @Test
+    void twoThatInsistTakeTurns() {
+        SimulatedSource source = withRows(10, 1);
+        String bump = "UPDATE s.t SET n = n + 1 WHERE id = 1 RETURNING n";
+        Transaction first = source.writer.begin();
+        Transaction second = source.writer.begin();
+        first.insist(ofSeconds(1));
+        second.insist(ofSeconds(1));
+        source.execute(first, bump);
+        source.client.schedule(ofMillis(300), () -> first.commit(List.of(), _ -> {}));
+
+        source.execute(second, bump);
+        source.sim.runFor(ofMillis(400));
+
+        assertThat(state(source.commit(second))).isEqualTo("ok");
+    }
 }

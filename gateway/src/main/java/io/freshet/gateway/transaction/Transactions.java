@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transactions {
     private static final int POLITE_TRIES = 2;
-    private static final int MOST_DOUBLINGS = 6;
+
+    /** If its gateway is paused, the writers that wait for it must still resume within a second. */
+    private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
+
+    private static final int MOST_DOUBLINGS = 7;
 
     private final Cluster cluster;
     private final User user;
@@ -202,7 +206,7 @@ public final class Transactions {
                     .insist(
                             reruns < POLITE_TRIES
                                     ? Duration.ZERO
-                                    : Duration.ofSeconds(1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
+                                    : FIRST_PATIENCE.multipliedBy(1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
         }
     }
 

@@ -95,10 +95,13 @@ final class KeptWorkspaces {
         });
     }
 
-    /** Whether a commit must wait before it takes the lane, where it can't. Only its tables are known by then. */
+    /**
+     * Whether a commit must wait before it takes the lane, where it can't. Only its tables are known by then. So must one more
+     * that insists, or the two would spoil each other.
+     */
     boolean holdsUp(Submission submission) {
         Workspace own = valid.get(submission.transaction());
-        return submission.commitsWrites()
+        return (submission.commitsWrites() || submission.startsInsisting())
                 && anyInsists(
                         submission,
                         workspace ->
@@ -127,9 +130,9 @@ final class KeptWorkspaces {
         }
     }
 
-    /** Two that insist don't wait for each other. */
+    /** Two that insist and have both begun don't wait for each other. */
     private boolean anyInsists(Submission other, Predicate<Workspace> test) {
-        if (insisting.isEmpty() || other.insists()) {
+        if (insisting.isEmpty() || (other.insists() && !other.startsInsisting())) {
             return false;
         }
         for (Submission.Owner transaction : insisting.keySet()) {

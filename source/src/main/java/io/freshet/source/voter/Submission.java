@@ -43,6 +43,11 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return run.patienceNanos() > 0;
     }
 
+    /** Whether it insists, and has no workspace yet that another could be waiting for. */
+    boolean startsInsisting() {
+        return insists() && run.firstStep() == 0;
+    }
+
     boolean uses(long table) {
         return calls.stream().anyMatch(call -> call.statement().tableId() == table);
     }
