@@ -21,7 +21,9 @@ from harness import PORT, SCRATCH, Cluster, Postgres, attempt, verdict
 control = os.environ.get("CONTROL")
 server = Postgres()
 upstream = server.connect()
-upstream.execute("CREATE TABLE t (id int PRIMARY KEY, x int); INSERT INTO t VALUES (1, 10); CREATE PUBLICATION f FOR TABLE t")
+upstream.execute(
+    "CREATE TABLE t (id int PRIMARY KEY, x int); INSERT INTO t VALUES (1, 10); CREATE PUBLICATION f FOR TABLE t"
+)
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000)
 db = cluster.connect()
 db.execute("CREATE TABLE a.own (id int PRIMARY KEY)")
@@ -47,7 +49,9 @@ cluster.down()
 if backup.returncode:
     verdict(True, f"the backup was refused: {backup.stderr.strip()}")
 cluster.dir = SCRATCH / "new"
-restore = cluster.freshet("restore", "--from", str(SCRATCH / "backup"), "--new-history", "--port", str(PORT), check=False)
+restore = cluster.freshet(
+    "restore", "--from", str(SCRATCH / "backup"), "--new-history", "--port", str(PORT), check=False
+)
 if restore.returncode:
     verdict(False, f"the backup said {backup.stdout.strip()!r}, and its restore {restore.stderr.strip()!r}")
 db = cluster.connect(options="-c statement_timeout=30000")

@@ -18,7 +18,9 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import Cluster, attempt, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "2")
-cluster.connect().execute("CREATE TABLE a.counters (id int PRIMARY KEY, n bigint); INSERT INTO a.counters VALUES (1, 0)")
+cluster.connect().execute(
+    "CREATE TABLE a.counters (id int PRIMARY KEY, n bigint); INSERT INTO a.counters VALUES (1, 0)"
+)
 connections = [cluster.connect(1 + i % 2) for i in range(32)]
 
 

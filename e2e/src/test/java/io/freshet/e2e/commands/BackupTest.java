@@ -172,6 +172,13 @@ class BackupTest {
             assertThat(old.psql("\\set VERBOSITY sqlstate", "COPY (SUBSCRIBE total AFTER 'shop:2') TO STDOUT")
                             .failed())
                     .contains("72000");
+            assertThat(old.psql(
+                                    "CREATE MATERIALIZED VIEW rate AS SELECT 1",
+                                    "\\set VERBOSITY sqlstate",
+                                    "SET statement_timeout = '20s'",
+                                    "COPY (SUBSCRIBE rate AFTER '') TO STDOUT")
+                            .failed())
+                    .contains("72000");
             assertThat(Program.freshet("restore", "--from", backup, "--dir", dir)
                             .failed())
                     .contains("another cluster");

@@ -149,6 +149,15 @@ public final class Cluster {
         return frontier;
     }
 
+    /** Refuses the frontier of a view of constants in a new history. The old one had it too, maybe for other rows. */
+    public void checkResumable(@Nullable Frontier after) {
+        if (historyBase > 0 && Frontier.EMPTY.equals(after)) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "cannot resume after an empty frontier: it may be from before the cluster was restored");
+        }
+    }
+
     public boolean isOverConnectionLimit() {
         return meters.connections().get() > maxConnections;
     }

@@ -206,7 +206,8 @@ public final class Transactions {
                     .insist(
                             reruns < POLITE_TRIES
                                     ? Duration.ZERO
-                                    : FIRST_PATIENCE.multipliedBy(1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
+                                    : FIRST_PATIENCE.multipliedBy(
+                                            1L << Math.min(reruns - POLITE_TRIES, MOST_DOUBLINGS)));
         }
     }
 
