@@ -62,9 +62,17 @@ final class ControllerState {
         @Tag(6)
         record Place(Placement.Change change) implements Command {}
 
-        /** Gives closing drafts their names, from the next moment in this log on. */
+        /**
+         * Gives closing drafts their names, from the next moment in this log on.
+         *
+         * @param outdated by its draft's id, what is known of each predecessor that this build doesn't show; null before format 4
+         */
         @Tag(7)
-        record SwitchViews(List<Long> drafts) implements Command {}
+        record SwitchViews(List<Long> drafts, @Nullable Map<Long, OutdatedRows> outdated) implements Command {
+            SwitchViews(List<Long> drafts) {
+                this(drafts, null);
+            }
+        }
 
         /** Does nothing unless the epoch is later than the logged one. */
         @Tag(8)
@@ -196,7 +204,7 @@ final class ControllerState {
                 onMembership.accept(membership);
                 yield new Effect.MembershipSet();
             }
-            case Command.SwitchViews(List<Long> drafts) -> changeCatalog(List.of(switchHere(drafts)));
+            case Command.SwitchViews views -> changeCatalog(List.of(switchHere(views)));
             case Command.TableFreed(long id) -> {
                 unfreedTables.remove(id);
                 yield new Effect.Noted();
@@ -260,9 +268,9 @@ final class ControllerState {
         return effect;
     }
 
-    private CatalogChange switchHere(List<Long> drafts) {
+    private CatalogChange switchHere(Command.SwitchViews views) {
         Map<Long, Frontier> frontiers = new TreeMap<>();
-        for (long id : drafts) {
+        for (long id : views.drafts()) {
             catalog.view(id)
                     .flatMap(draft -> catalog.viewOfRelation(draft.relation()))
                     .ifPresent(old -> {
@@ -270,7 +278,16 @@ final class ControllerState {
                         frontiers.put(id, last == null ? Frontier.EMPTY : last.frontier());
                     });
         }
-        return new CatalogChange.SwitchViews(moments.lastSeq(), frontiers);
+        Map<Long, OutdatedRows> outdated = views.outdated();
+        if (outdated == null) {
+            return new CatalogChange.SwitchViews(moments.lastSeq(), frontiers);
+        }
+        List<Long> unambiguous = frontiers.entrySet().stream()
+                .filter(each -> outdated.containsKey(each.getKey())
+                        && outdated.get(each.getKey()).leaveNoDoubtAt(each.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return new CatalogChange.SwitchViews(moments.lastSeq(), frontiers, unambiguous);
     }
 
     /** A moment may have been on its way when one of its sources was dropped. */

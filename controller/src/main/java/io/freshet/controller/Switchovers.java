@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -108,6 +109,7 @@ final class Switchovers {
         Catalog catalog = state.catalog();
         List<List<Long>> toClose = new ArrayList<>();
         List<Long> toSwitch = new ArrayList<>();
+        Map<Long, OutdatedRows> outdated = new TreeMap<>();
         for (List<ViewDef> drafts : due) {
             List<Long> ids = drafts.stream().map(ViewDef::id).toList();
             List<ViewStatus> replaced = drafts.stream()
@@ -128,6 +130,12 @@ final class Switchovers {
                 }
             } else if (replaced.stream().allMatch(ViewStatus::closed)) {
                 toSwitch.addAll(ids);
+                for (ViewDef draft : drafts) {
+                    catalog.viewOfRelation(draft.relation())
+                            .flatMap(old ->
+                                    OutdatedRows.of(old, statuses.get(old.id()), draft, statuses.get(draft.id())))
+                            .ifPresent(rows -> outdated.put(draft.id(), rows));
+                }
             }
         }
         if (!toClose.isEmpty()) {
@@ -135,7 +143,7 @@ final class Switchovers {
         }
         if (!toSwitch.isEmpty()) {
             LOG.info("Switching {} views to their new definitions", toSwitch.size());
-            submit(new Command.SwitchViews(toSwitch));
+            submit(new Command.SwitchViews(toSwitch, outdated));
         }
     }
 

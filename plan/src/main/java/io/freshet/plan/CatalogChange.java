@@ -6,6 +6,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
 public sealed interface CatalogChange {
@@ -110,9 +111,17 @@ public sealed interface CatalogChange {
      *
      * @param seq the last logged moment
      * @param frontiers for each draft's id, the furthest frontier that its predecessor can have reached
+     * @param unambiguous the drafts whose predecessors showed no other rows than theirs at that frontier; null before format 4
      */
     @Tag(17)
-    record SwitchViews(long seq, Map<Long, Frontier> frontiers) implements Replacing {}
+    record SwitchViews(
+            long seq,
+            Map<Long, Frontier> frontiers,
+            @Nullable List<Long> unambiguous) implements Replacing {
+        public SwitchViews(long seq, Map<Long, Frontier> frontiers) {
+            this(seq, frontiers, null);
+        }
+    }
 
     /** Stops computing a definition that has been replaced. */
     @Tag(18)

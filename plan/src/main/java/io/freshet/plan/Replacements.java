@@ -253,13 +253,14 @@ public final class Replacements {
 
     void complete(CatalogChange.SwitchViews change) {
         Set<Long> replaced = new HashSet<>();
+        Set<Long> unambiguous = new HashSet<>(Objects.requireNonNullElse(change.unambiguous(), List.of()));
         List<ViewDef> before = List.copyOf(named.all());
         for (ViewDef draft : List.copyOf(drafts())) {
             Frontier frontier = change.frontiers().get(draft.id());
             if (frontier != null && closing.remove(draft.id())) {
                 ViewDef old = named.require(draft.name());
                 replaced.add(old.id());
-                promote(draft.succeeding(old, change.seq(), frontier));
+                promote(draft.succeeding(old, change.seq(), frontier, unambiguous.contains(draft.id())));
             }
         }
         retired.add(before.stream().filter(view -> replaced.contains(view.id())).toList());

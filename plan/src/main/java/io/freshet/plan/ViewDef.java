@@ -53,8 +53,19 @@ public record ViewDef(
      * @param seq the last moment at which the earlier one counts
      * @param frontier the earlier one's frontier there
      * @param tombstones that frontier, and the last ones of the definitions before it
+     * @param unambiguous whether a client that has rows at {@code frontier} has the later one's; null before format 4
      */
-    public record Switch(long predecessor, long seq, Frontier frontier, Tombstones tombstones) {}
+    public record Switch(
+            long predecessor,
+            long seq,
+            Frontier frontier,
+            Tombstones tombstones,
+            @Nullable Boolean unambiguous) {
+        /** Whether a client with this frontier may have rows that are not the later definition's. */
+        public boolean mayHaveEarlierRows(Frontier at) {
+            return tombstones.cover(at) && !(Boolean.TRUE.equals(unambiguous) && at.equals(frontier));
+        }
+    }
 
     public ViewDef {
         columns = List.copyOf(columns);
@@ -213,9 +224,10 @@ public record ViewDef(
     }
 
     /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */
-    ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier) {
+    ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier, boolean unambiguous) {
+        boolean wasAmbiguous = earlier.since != null && earlier.since.mayHaveEarlierRows(frontier);
         Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
-        Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier));
+        Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier), unambiguous && !wasAmbiguous);
         return new ViewDef(
                 id,
                 name,

@@ -1,6 +1,7 @@
 package io.freshet.store;
 
 import io.freshet.core.Moment;
+import io.freshet.store.rows.RowDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param holder the run that holds its lease, or null if none does
  * @param closed whether it is no longer shown as the latest, because it is being replaced
  * @param failing whether its query fails on a row, so that reads of it get that error
+ * @param rows the digest of what is published; null if other rows may have been shown at that frontier
  */
 public record ViewStatus(
-        long view, @Nullable Moment published, @Nullable Long holder, boolean closed, boolean failing) {}
+        long view,
+        @Nullable Moment published,
+        @Nullable Long holder,
+        boolean closed,
+        boolean failing,
+        @Nullable RowDigest rows) {}

@@ -1,21 +1,31 @@
 package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Frontier;
+import io.freshet.expr.Exprs;
 import io.freshet.gateway.cluster.ViewRenewal;
+import io.freshet.mirror.Subscription;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.mirror.Update;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +37,7 @@ class RenewalSimulationTest {
 
     private final Scenario scenario = new Scenario(3, 1);
     private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways = new SqlGateways(scenario);
     private final AtomicLong ids = new AtomicLong(1_000_000);
 
     @Test
@@ -34,7 +45,7 @@ class RenewalSimulationTest {
         scenario.loaded = false;
         ControllerClient controller = scenario.clients().controller();
         Catalog before = scenario.await(controller.changeCatalog(IntStream.range(0, VIEWS)
-                .mapToObj(_ -> outdated(scenario.createView(ViewKind.COPY)))
+                .mapToObj(_ -> outdated(scenario.createView(ViewKind.COPY), ViewDef::sql))
                 .toList()));
 
         startRenewal();
@@ -50,7 +61,7 @@ class RenewalSimulationTest {
     @ValueSource(booleans = {true, false})
     void aDependentThatIsStoppedOrStalledDoesNotHoldBackItsInput(boolean isStopped) {
         scenario.loaded = false;
-        SqlClient client = SqlClient.patient(sim, new SqlGateways(scenario), "gateway-1");
+        SqlClient client = SqlClient.patient(sim, gateways, "gateway-1");
         client.run("CREATE TABLE a.ids (id int PRIMARY KEY)");
         client.run("INSERT INTO a.ids SELECT generate_series(1, 1500)");
         createOutdated("base", "SELECT id FROM a.ids");
@@ -76,6 +87,93 @@ class RenewalSimulationTest {
         assertThat(client.run(count + "dependent").value()).isEqualTo(isStopped ? "1" : "1500");
     }
 
+    @Test
+    void aSubscriberResumesFromTheLastFrontierIfTheRowsAreTheSame() {
+        Frontier last = fillOutdated("SELECT id FROM a.ids");
+        renew();
+        sim.runFor(Duration.ofSeconds(35));
+        run("INSERT INTO a.ids VALUES (3)");
+        assertThat(changesAfter(last)).isEqualTo(Map.of(List.of(3L), 1L));
+    }
+
+    @Test
+    void theLastFrontierIsRefusedIfTheRowsDiffer() {
+        Frontier last = fillOutdated("SELECT id FROM a.ids WHERE id > 1");
+        renew();
+        assertThatThrownBy(() -> changesAfter(last)).hasMessageContaining("published under two definitions");
+    }
+
+    @Test
+    void anEarlierFrontierGetsTheCorrection() {
+        Frontier last = fillOutdated("SELECT id FROM a.ids WHERE id > 1");
+        run("INSERT INTO a.ids VALUES (3)");
+        renew();
+        assertThat(changesAfter(last)).isEqualTo(Map.of(List.of(1L), 1L, List.of(3L), 1L));
+    }
+
+    @Test
+    void aFrontierThatOnlyTheNewDefinitionShowedIsItsOwn() {
+        fillOutdated("SELECT id FROM a.ids WHERE id > 1");
+        ViewDef old = ids();
+        ControllerClient controller = scenario.clients().controller();
+        startRenewal();
+        sim.runUntil(() -> controller.catalog().replacements().closed().contains(old.id()));
+        List<SimNode> workers =
+                sim.config().names(Role.WORKER).stream().map(sim::node).toList();
+        List<SimNode> stores =
+                sim.config().names(Role.STORE).stream().map(sim::node).toList();
+        workers.forEach(SimNode::pause);
+        stores.forEach(SimNode::pause);
+        Frontier switched =
+                Frontier.parse(run("BEGIN; INSERT INTO a.ids VALUES (3); COMMIT; SHOW freshet.last_commit"));
+        sim.runUntil(() -> controller.heads().covers(switched));
+        stores.forEach(SimNode::resume);
+        sim.runUntil(() -> ids().isOfThisDialect(), Duration.ofSeconds(30));
+        workers.forEach(SimNode::resume);
+        assertThat(ids().since().frontier()).isEqualTo(switched);
+
+        sim.runFor(Duration.ofSeconds(3));
+        run("INSERT INTO a.ids VALUES (4)");
+        assertThat(changesAfter(switched)).isEqualTo(Map.of(List.of(4L), 1L));
+    }
+
+    /** Makes a view of all the ids, which an earlier release took to mean this query, and gives its frontier. */
+    private Frontier fillOutdated(String meaning) {
+        scenario.loaded = false;
+        run("CREATE TABLE a.ids (id int PRIMARY KEY)");
+        Frontier last =
+                Frontier.parse(run("BEGIN; INSERT INTO a.ids VALUES (1), (2); COMMIT; SHOW freshet.last_commit"));
+        createOutdated("ids", "SELECT id FROM a.ids", meaning);
+        sim.runFor(Duration.ofSeconds(3));
+        return last;
+    }
+
+    private void renew() {
+        startRenewal();
+        sim.runUntil(() -> ids().isOfThisDialect(), Duration.ofSeconds(30));
+    }
+
+    private Map<List<Long>, Long> changesAfter(Frontier frontier) {
+        SubscriptionRequest request =
+                new SubscriptionRequest(ids(), Exprs.TRUE, frontier, Frontier.EMPTY, Duration.ZERO);
+        Map<List<Long>, Long> changes = new HashMap<>();
+        try (Subscription subscription = scenario.clients().mirror.subscribe(request, () -> {})) {
+            sim.runFor(Duration.ofSeconds(2));
+            for (Update update = subscription.poll(); update != null; update = subscription.poll()) {
+                History.accumulate(changes, update.changes());
+            }
+        }
+        return changes;
+    }
+
+    private ViewDef ids() {
+        return scenario.clients().controller().catalog().view("ids").orElseThrow();
+    }
+
+    private String run(String sql) {
+        return SqlClient.patient(sim, gateways, "gateway-1").run(sql).value();
+    }
+
     private void startRenewal() {
         for (String name : sim.config().names(Role.GATEWAY)) {
             Clients gateway = sim.node(name).instance(Clients.class);
@@ -84,23 +182,27 @@ class RenewalSimulationTest {
     }
 
     private void createOutdated(String name, String query) {
+        createOutdated(name, query, query);
+    }
+
+    private void createOutdated(String name, String query, String meaning) {
         ControllerClient controller = scenario.clients().controller();
         Environment environment = new Environment(controller.catalog(), SystemObjects.NONE, ids::incrementAndGet);
         Bound bound = Sql.bind(
-                        Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query)
+                        Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + meaning)
                                 .getFirst(),
                         environment,
                         List.of())
                 .statement();
-        scenario.await(controller.changeCatalog(List.of(outdated(((Bound.Define) bound).changes()))));
+        scenario.await(controller.changeCatalog(List.of(outdated(((Bound.Define) bound).changes(), _ -> query))));
     }
 
-    private static CatalogChange outdated(List<CatalogChange> changes) {
+    private static CatalogChange outdated(List<CatalogChange> changes, Function<ViewDef, String> text) {
         ViewDef view = ((CatalogChange.CreateView) changes.getFirst()).view();
         return new CatalogChange.CreateView(new ViewDef(
                 view.id(),
                 view.name(),
-                view.sql(),
+                text.apply(view),
                 view.columns(),
                 view.plan(),
                 view.sources(),

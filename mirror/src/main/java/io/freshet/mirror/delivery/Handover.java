@@ -26,7 +26,7 @@ record Handover(long definition, Changes rows, Changes later) {
     /** The definition that published a frontier, as far as one with the same columns is still kept. */
     static ViewDef publisherOf(Frontier frontier, ViewDef view, Catalog catalog) {
         ViewDef.Switch since = view.since();
-        if (since == null || !since.tombstones().cover(frontier) || isPublishedTwice(frontier, view)) {
+        if (since == null || !since.mayHaveEarlierRows(frontier) || isPublishedTwice(frontier, view)) {
             return view;
         }
         return catalog.predecessor(view)

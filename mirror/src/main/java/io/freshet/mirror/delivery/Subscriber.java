@@ -172,12 +172,19 @@ public final class Subscriber implements Subscription, Request {
     /** Notes what the client has of a closed definition, and goes on to the successor if that is known yet. */
     private boolean handOver(FollowedView closed, Moment moment) {
         Frontier after = frontier();
-        // Until the catalog says where the switch was, a client's frontier may be either definition's.
-        boolean isOwn = sent != null || closed.catalog().successor(definition).isPresent();
-        if (handover == null && after != null && isOwn && mayResume(closed, moment, after)) {
+        if (handover == null && after != null && isOwn(after, closed.catalog()) && mayResume(closed, moment, after)) {
             var _ = resume(closed, after, later -> handover = Handover.of(closed, filter(), later));
         }
         return ended || leaves(closed.catalog());
+    }
+
+    /** Until the catalog says where the switch was, a client's frontier may be either definition's. */
+    private boolean isOwn(Frontier after, Catalog catalog) {
+        return sent != null
+                || catalog.successor(definition)
+                        .filter(present ->
+                                Handover.publisherOf(after, present, catalog).id() == definition.id())
+                        .isPresent();
     }
 
     @Override
@@ -272,13 +279,13 @@ public final class Subscriber implements Subscription, Request {
 
     private @Nullable String whyNotResumable(FollowedView followed, Moment moment, Frontier after) {
         ViewDef.Switch since = definition.since();
-        if (since != null && since.tombstones().cover(after)) {
+        if (since != null && since.mayHaveEarlierRows(after)) {
             return Handover.isPublishedTwice(after, definition)
                     ? "it was published under two definitions of the view"
                     : "it belongs to an earlier definition, which had other columns or is no longer kept";
         }
         if (followed.isAmbiguous(after)) {
-            return "an earlier view of that name may have published it";
+            return "an earlier view of that name may have published it, or the view's rows were corrected since";
         }
         if (!after.sources().equals(moment.frontier().sources())) {
             return "the view's frontiers name the sources " + moment.frontier().sources();

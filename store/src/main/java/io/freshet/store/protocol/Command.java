@@ -84,6 +84,7 @@ public sealed interface Command {
      * @param index the piece's place, from 0
      * @param count how many pieces the step has
      * @param repeats whether a row may come more than once, so that the store must add them up; null in format 2
+     * @param corrects whether to note it if a fill gives a view other rows at the frontier that it has; null before format 4
      */
     @Tag(4)
     record Apply(
@@ -94,8 +95,21 @@ public sealed interface Command {
             int index,
             int count,
             List<ViewDelta> deltas,
-            @Nullable Boolean repeats)
+            @Nullable Boolean repeats,
+            @Nullable Boolean corrects)
             implements Leased {
+        public Apply(
+                FencingToken token,
+                long from,
+                Moment to,
+                boolean replace,
+                int index,
+                int count,
+                List<ViewDelta> deltas,
+                boolean repeats) {
+            this(token, from, to, replace, index, count, deltas, repeats, replace);
+        }
+
         public Apply(
                 FencingToken token,
                 long from,
@@ -109,6 +123,10 @@ public sealed interface Command {
 
         public boolean mayRepeatRows() {
             return Boolean.TRUE.equals(repeats);
+        }
+
+        public boolean notesCorrections() {
+            return Boolean.TRUE.equals(corrects);
         }
 
         public boolean isLast() {

@@ -2,6 +2,7 @@ package io.freshet.store.serve;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
@@ -211,11 +212,15 @@ public final class Leadership implements ShardListener {
 
     private ViewStatus status(StoredView view) {
         Lease lease = view.lease();
+        Moment published = isSealed() ? null : shard.published(view);
         return new ViewStatus(
                 view.id(),
-                isSealed() ? null : shard.published(view),
+                published,
                 lease == null ? null : lease.holder().run(),
                 shard.directory().isClosed(view.id()),
-                view.digest().errors() > 0);
+                view.digest().errors() > 0,
+                published != null && shard.directory().hasOnlyRowsAt(view, published.frontier())
+                        ? view.digest()
+                        : null);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.store.shard;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
@@ -84,6 +85,17 @@ final class Staging implements MapOwner {
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The views that stand at this frontier already, and whose drafts have other rows. */
+    List<StoredView> correctedAt(Frontier frontier) {
+        return drafts.entrySet().stream()
+                .filter(entry -> entry.getKey().standsAt(frontier)
+                        && !entry.getKey()
+                                .digest()
+                                .equals(entry.getValue().contents().digest()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Makes the drafts the views' contents. The smallest differences are kept first. */

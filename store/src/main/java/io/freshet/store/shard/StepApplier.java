@@ -132,7 +132,13 @@ final class StepApplier {
                     .filter(view -> isMoved(view, lease, piece.to()))
                     .forEach(staging::include);
         }
+        List<StoredView> corrected =
+                piece.notesCorrections() ? staging.correctedAt(piece.to().frontier()) : List.of();
         Staging.Installed installed = staging.install();
+        // History goes from frontier to frontier, so it can't hold this change. Mirrors get the tombstone with a
+        // snapshot.
+        corrected.forEach(view -> directory.corrected(view, piece.to().frontier()));
+        installed.unkept().addAll(corrected);
         return commit(lease, piece, installed.deltas(), installed.unkept());
     }
 

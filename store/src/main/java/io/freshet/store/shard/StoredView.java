@@ -1,5 +1,6 @@
 package io.freshet.store.shard;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.store.ViewRef;
@@ -36,6 +37,11 @@ public final class StoredView {
     /** The moment that the contents reflect, or null before the first fill. */
     public @Nullable Moment moment() {
         return riding && lease != null ? lease.moment() : ownMoment;
+    }
+
+    boolean standsAt(Frontier frontier) {
+        Moment moment = moment();
+        return moment != null && moment.frontier().equals(frontier);
     }
 
     public long version() {

@@ -83,6 +83,18 @@ public final class ViewDirectory {
         return tombstones.getOrDefault(name, Tombstones.NONE);
     }
 
+    /** Whether the rows that the view has at this frontier are the only ones that its name can have shown there. */
+    public boolean hasOnlyRowsAt(StoredView view, Frontier frontier) {
+        Legacy.Departure past = inherited.get(view.id());
+        Frontier elsewhere = past == null ? null : past.last();
+        return !tombstones(view.ref().name()).cover(frontier) && (elsewhere == null || !elsewhere.covers(frontier));
+    }
+
+    /** The view's rows were changed while it stood at this frontier, so that up to there it counts as an earlier view. */
+    void corrected(StoredView view, Frontier frontier) {
+        addTombstone(tombstones, view.ref().name(), frontier);
+    }
+
     public boolean isClosed(long view) {
         return closed.contains(view);
     }
@@ -178,7 +190,7 @@ public final class ViewDirectory {
     /** What the shard may have forgotten counts like an earlier home, if the view is dropped or moves before it has caught up. */
     void mayHaveReached(long id, Frontier frontier) {
         StoredView view = views.get(id);
-        if (view != null) {
+        if (view != null && !view.standsAt(frontier)) {
             inherited.merge(id, new Legacy.Departure(view.ref(), 0, frontier), Legacy.Departure::join);
         }
     }

@@ -53,6 +53,29 @@ class ShardTest {
     }
 
     @Test
+    void aFillThatCorrectsAViewAtItsFrontierEndsItsHistory() {
+        step(token, 10, 11, delta(A, 3));
+        Frontier frontier = at(11).frontier();
+        Moment later = new Moment(12, at(12).timeMicros(), at(12).tickMicros(), frontier);
+        assertThat(apply(new Command.Apply(token, 11, later, true, 0, 1, List.of(delta(A, 1, 2, 4), delta(B, 5)))))
+                .isEqualTo(APPLIED);
+
+        assertThat(changesSince(A, 10)).isNull();
+        assertThat(shard.directory().tombstones("a").cover(frontier)).isTrue();
+        assertThat(hasOnlyRowsAt(A, 11)).isFalse();
+        assertThat(changesSince(B, 10)).isEmpty();
+        assertThat(hasOnlyRowsAt(B, 11)).isTrue();
+    }
+
+    @Test
+    void rowsThatWereLostAndFilledAgainMayNotBeThoseThatWereShown() {
+        apply(new Command.Reopen(List.of("lost"), 19, null, Map.of(A, at(20).frontier(), B, at(10).frontier())));
+        assertThat(hasOnlyRowsAt(A, 20)).isFalse();
+        assertThat(hasOnlyRowsAt(A, 21)).isTrue();
+        assertThat(hasOnlyRowsAt(B, 10)).isTrue();
+    }
+
+    @Test
     void aStepMovesEveryViewOfItsLeaseOnce() {
         assertThat(step(token, 10, 11, delta(A, -1, 3))).isEqualTo(APPLIED);
         assertThat(step(token, 10, 11, delta(A, -1, 3))).isEqualTo(ALREADY);
@@ -293,6 +316,11 @@ class ShardTest {
 
     private Result piece(FencingToken under, boolean replace, int index, int count, ViewDelta delta) {
         return apply(new Command.Apply(under, 10, at(20), replace, index, count, List.of(delta)));
+    }
+
+    private boolean hasOnlyRowsAt(long view, long version) {
+        return shard.directory()
+                .hasOnlyRowsAt(shard.directory().find(view), at(version).frontier());
     }
 
     private void assertView(long id, long version, long... rows) {
