@@ -15,12 +15,14 @@ import io.freshet.gateway.rows.ComputedRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,9 @@ final class InputReader {
                     scope.minFrontier(),
                     at -> Futures.attempt(() -> {
                         requireCopied(at.moment());
+                        tables.stream()
+                                .filter(table -> !fromPrimary.containsKey(table))
+                                .forEach(table -> requireSameNames(table, at.before()));
                         return openAll(fromPrimary, at);
                     }));
             return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
@@ -125,6 +130,32 @@ final class InputReader {
                         "table " + table.qualifiedName() + " was being copied at this transaction's moment");
             }
         }
+    }
+
+    /**
+     * A table or column that has taken its name since the moment would be read from before it had its rows. A column that
+     * is merely new has its default there. A table that no catalog has yet is this transaction's own.
+     */
+    private void requireSameNames(Input.Table input, Catalog before) {
+        TableDef now = cluster.catalog().table(input.scan().table().id()).orElse(null);
+        if (now == null) {
+            return;
+        }
+        TableDef then = before.table(now.source(), now.name()).orElse(null);
+        if (then == null || then.id() != now.id() || hasTakenNames(now, input.columns(), then)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "table " + now.qualifiedName() + " was made or altered after this transaction's moment");
+        }
+    }
+
+    private static boolean hasTakenNames(TableDef now, int[] places, TableDef then) {
+        Map<String, Integer> placeOf = new HashMap<>();
+        then.visiblePlaces()
+                .forEach(place -> placeOf.put(then.columns().get(place).name(), place));
+        return Arrays.stream(places)
+                .filter(place -> place < now.columns().size() && !now.dropped().contains(place))
+                .anyMatch(place -> placeOf.getOrDefault(now.columns().get(place).name(), place) != place);
     }
 
     private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {

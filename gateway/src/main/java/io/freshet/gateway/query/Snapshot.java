@@ -29,7 +29,8 @@ public final class Snapshot implements AutoCloseable {
     private @Nullable Catalog latest;
     private @Nullable Catalog atMoment;
 
-    record Pinned(Moment moment, Pin pin) {}
+    /** {@code before} is a catalog from before the moment was taken. */
+    record Pinned(Moment moment, Pin pin, Catalog before) {}
 
     public Snapshot(Cluster cluster) {
         this.cluster = cluster;
@@ -99,8 +100,9 @@ public final class Snapshot implements AutoCloseable {
         if (pinned != null) {
             return CompletableFuture.completedFuture(pinned);
         }
+        Catalog before = cluster.catalog();
         return job.await(cluster.controller().takeMoment()).thenApply(moment -> {
-            Pinned taken = new Pinned(moment, cluster.mirror().pin(moment));
+            Pinned taken = new Pinned(moment, cluster.mirror().pin(moment), before);
             pinned = taken;
             return taken;
         });

@@ -1,0 +1,58 @@
+"""A transaction that reads at a moment finds a table empty, once another has dropped it and made it again with its rows.
+
+Promise (P24, P20; clients.md): "anything in BEGIN READ ONLY" sees "one real moment, taken at the first read", or gives 40001. DDL commits
+  with its transaction, so the table has its rows at every moment.
+Steps: a.t has 5 rows. A client begins READ ONLY and counts them. Another reloads the table in one transaction: DROP, CREATE, INSERT.
+  The first counts again. Then the same under SERIALIZABLE, where the second read copies the rows that b.archive lacks.
+Expected: 5 rows again, or 40001. (PostgreSQL gives 5, as the first read locks the table. Freshet gives 40001 if the read goes to the primary.)
+Got: 5, then 0, with no error. The serializable transaction commits an empty archive, though a.t never had fewer than 5 rows.
+Cause: Snapshot.catalog() (gateway/query/Snapshot.java:70) takes only views as of the moment, so the name gives the new table, and
+  InputReader.readReplica (InputReader.java:194) reads that at the old position, before its rows. requireCopied (InputReader.java:112)
+  guards only followed tables: nothing says that a built-in table is younger than the moment.
+Same kind, seen in a probe (not in this script): DROP SOURCE s CASCADE; CREATE SOURCE s during the block makes s.t count 5, then 0
+  (a first snapshot's tables have copiedAt 0: postgres/feed/Snapshot.java:136). And after ADD v2, UPDATE v2 = v, RENAME v2 TO v upstream,
+  the block reads v as '1x', then NULL.
+Repeats: 3 of 3 for READ ONLY (the archive step once), on 890bf751. Control: CONTROL=1 reloads with TRUNCATE and INSERT instead, and is OK.
+"""
+
+import os
+import time
+
+from harness import Cluster, attempt, verdict
+
+CREATE = "CREATE TABLE a.t (id int PRIMARY KEY)"
+FILL = "INSERT INTO a.t VALUES (1), (2), (3), (4), (5)"
+EMPTY = "TRUNCATE a.t" if os.environ.get("CONTROL") else f"DROP TABLE a.t; {CREATE}"
+cluster = Cluster("--sources", "a,b", "--workers", "1", memory_mb=4000)
+loader, reader = cluster.connect(), cluster.connect()
+for statement in CREATE, FILL, "CREATE TABLE b.archive (id int PRIMARY KEY)":
+    loader.execute(statement)
+
+
+def across_a_reload(begin, first, second):
+    reader.execute(begin)
+    before = attempt(reader, first)
+    loader.execute(f"BEGIN; {EMPTY}; {FILL}; COMMIT")
+    time.sleep(0.5)
+    after = attempt(reader, second)
+    return before, after, attempt(reader, "COMMIT")
+
+
+def conflicted(*answers):
+    return any(str(answer).startswith("40001") for answer in answers)
+
+
+COUNT = "SELECT count(*) FROM a.t"
+before, after, _ = across_a_reload("BEGIN READ ONLY", COUNT, COUNT)
+assert before == [(5,)], before
+seen, copied, committed = across_a_reload(
+    "BEGIN ISOLATION LEVEL SERIALIZABLE",
+    "SELECT count(*) FROM a.t WHERE id NOT IN (SELECT id FROM b.archive)",
+    "INSERT INTO b.archive SELECT * FROM a.t WHERE id NOT IN (SELECT id FROM b.archive)",
+)
+assert seen == [(5,)], seen
+archived = attempt(loader, "SELECT count(*) FROM b.archive")
+verdict(
+    (after == before or conflicted(after)) and (archived == seen or conflicted(copied, committed)),
+    f"READ ONLY counted {before} and then {after}. SERIALIZABLE counted {seen}, and archived {archived} (errors: {copied or committed})",
+)

@@ -1,0 +1,62 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction that reads at a moment, while another changes what its names mean. */
+class DdlAndMomentsSimulationTest {
+    private static final String MAKE = "CREATE TABLE a.loaded (id int PRIMARY KEY, v int); INSERT INTO a.loaded VALUES (1, 5)";
+    private static final String SUM = "SELECT sum(v) FROM a.loaded";
+
+    private final Scenario scenario = new Scenario(1);
+    private final SqlGateways gateways = new SqlGateways(scenario);
+    private final SqlClient reader = SqlClient.patient(scenario.sim, gateways, "gateway-1");
+    private final SqlClient loader = SqlClient.patient(scenario.sim, gateways, "gateway-2");
+
+    @BeforeEach
+    void makeTheTable() {
+        scenario.loaded = false;
+        load(MAKE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE a.loaded; " + MAKE,
+                "ALTER TABLE a.loaded DROP COLUMN v; ALTER TABLE a.loaded ADD COLUMN v int DEFAULT 7"
+            })
+    void aNameThatMeansSomethingYoungerIsAConflict(String migration) {
+        assertThat(reader.run("BEGIN READ ONLY; " + SUM).value()).isEqualTo("5");
+        load(migration);
+        assertThat(reader.run(SUM).state()).isEqualTo("40001");
+        reader.run("ROLLBACK");
+        assertThat(reader.run("BEGIN READ ONLY; " + SUM).succeeded()).isTrue();
+    }
+
+    @Test
+    void aMomentThatNobodyHasSeenIsNoConflict() {
+        reader.run("BEGIN READ ONLY; SELECT 1");
+        load("DROP TABLE a.loaded; " + MAKE);
+        assertThat(reader.run(SUM).value()).isEqualTo("5");
+    }
+
+    @Test
+    void aNewColumnAndTheTransactionsOwnTableAreNoConflict() {
+        String joined = "SELECT sum(v) FROM a.loaded LEFT JOIN b.own USING (id)";
+        assertThat(reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE b.own (id int PRIMARY KEY); "
+                                + joined)
+                        .value())
+                .isEqualTo("5");
+        reader.run("ROLLBACK; BEGIN READ ONLY; " + SUM);
+        load("ALTER TABLE a.loaded ADD COLUMN w int DEFAULT 2");
+        assertThat(reader.run("SELECT sum(v + w) FROM a.loaded").value()).isEqualTo("7");
+    }
+
+    private void load(String sql) {
+        assertThat(loader.run(sql).state()).isNull();
+    }
+}
