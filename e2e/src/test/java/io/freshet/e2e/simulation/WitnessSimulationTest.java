@@ -47,6 +47,20 @@ class WitnessSimulationTest extends ForgettingScenario {
 
     @Test
     void noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad() {
+        putBack(source, writeOnOldFoldersUntilTheSourceStops());
+        insert(1);
+    }
+
+    @Test
+    void whatItTookBeforeItStoppedIsThereOnceItsViewsAreDropped() {
+        writeOnOldFoldersUntilTheSourceStops();
+        sql.catalog().views().forEach(view -> sql.run("DROP MATERIALIZED VIEW IF EXISTS " + view.name() + " CASCADE"));
+        sim.runFor(ofSeconds(5));
+        assertThat(sql.run("SELECT count(*) FROM a.ids WHERE id > 100")).isEqualTo("10");
+    }
+
+    /** Gives the folders that have the forgotten commits. */
+    private List<SimDisk.Copy> writeOnOldFoldersUntilTheSourceStops() {
         List<SimDisk.Copy> old = copies(source);
         sim.network().isolate(sim.config().replicas("a").toArray(String[]::new));
         sim.config().replicas("a").forEach(replica -> sim.network().breakLinks(replica, 1));
@@ -68,9 +82,7 @@ class WitnessSimulationTest extends ForgettingScenario {
         sim.runFor(ofSeconds(5));
         assertThat(refusalOfWrites()).contains("has lost commits");
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
-
-        putBack(source, whole);
-        insert(1);
+        return whole;
     }
 
     private void restartPrimary() {
