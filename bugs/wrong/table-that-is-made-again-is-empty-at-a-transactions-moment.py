@@ -6,13 +6,8 @@ Steps: a.t has 5 rows. A client begins READ ONLY and counts them. Another reload
   The first counts again. Then the same under SERIALIZABLE, where the second read copies the rows that b.archive lacks.
 Expected: 5 rows again, or 40001. (PostgreSQL gives 5, as the first read locks the table. Freshet gives 40001 if the read goes to the primary.)
 Got: 5, then 0, with no error. The serializable transaction commits an empty archive, though a.t never had fewer than 5 rows.
-Cause: Snapshot.catalog() (gateway/query/Snapshot.java:70) takes only views as of the moment, so the name gives the new table, and
-  InputReader.readReplica (InputReader.java:194) reads that at the old position, before its rows. requireCopied (InputReader.java:112)
-  guards only followed tables: nothing says that a built-in table is younger than the moment.
-Same kind, seen in a probe (not in this script): DROP SOURCE s CASCADE; CREATE SOURCE s during the block makes s.t count 5, then 0
-  (a first snapshot's tables have copiedAt 0: postgres/feed/Snapshot.java:136). And after ADD v2, UPDATE v2 = v, RENAME v2 TO v upstream,
-  the block reads v as '1x', then NULL.
-Repeats: 3 of 3 for READ ONLY (the archive step once), on 890bf751. Control: CONTROL=1 reloads with TRUNCATE and INSERT instead, and is OK.
+Cause: the name gave the new table, which was read at the old position, before it had its rows.
+Control: CONTROL=1 reloads with TRUNCATE and INSERT instead, and is OK.
 """
 
 import os

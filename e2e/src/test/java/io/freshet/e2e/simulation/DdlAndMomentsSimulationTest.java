@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction that reads at a moment, while another changes what its names mean. */
 class DdlAndMomentsSimulationTest {
-    private static final String MAKE = "CREATE TABLE a.loaded (id int PRIMARY KEY, v int); INSERT INTO a.loaded VALUES (1, 5)";
+    private static final String MAKE =
+            "CREATE TABLE a.loaded (id int PRIMARY KEY, v int); INSERT INTO a.loaded VALUES (1, 5)";
     private static final String SUM = "SELECT sum(v) FROM a.loaded";
 
     private final Scenario scenario = new Scenario(1);

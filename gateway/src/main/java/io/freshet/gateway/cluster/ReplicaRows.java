@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -66,13 +67,24 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             long position,
             UnaryOperator<RowBatch> toRows,
             String notKeptMessage) {
+        return of(cluster, table, columns, (stream, sink) -> stream.snapshot(position, sink), toRows, notKeptMessage);
+    }
+
+    /** Some columns of a table's rows, as {@code read} asks for them. */
+    public static RowSource of(
+            Cluster cluster,
+            TableDef table,
+            int[] columns,
+            BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read,
+            UnaryOperator<RowBatch> toRows,
+            String notKeptMessage) {
         Selection selection = new Selection(List.of(Selection.TableColumns.of(table, columns)), new KeyRange(0, 1));
         return new ReplicaRows<SourceReader.TableRows>(
                 cluster.env(),
                 sink -> {
                     SourceReader.RowStream stream =
                             cluster.reader(table.source()).open(selection);
-                    stream.snapshot(position, sink);
+                    read.accept(stream, sink);
                     return stream;
                 },
                 chunk -> toRows.apply(chunk.rows()),

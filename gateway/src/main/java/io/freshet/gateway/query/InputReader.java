@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -8,6 +9,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
@@ -21,6 +23,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
 final class InputReader {
+    private static final Duration HEAD_PERIOD = Duration.ofMillis(50);
+
     private final Cluster cluster;
     private final Job job;
     private final ReadScope scope;
@@ -89,26 +94,37 @@ final class InputReader {
 
     /** @param enough how many rows of any one input will do */
     CompletableFuture<List<Answer>> open(long enough) {
-        return readAtPrimary(enough).thenCompose(fromPrimary -> {
+        return awaitMinFrontier().thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
             SortedSet<String> sources = new TreeSet<>();
             views.forEach(input -> sources.addAll(input.view().sources()));
             tables.stream().filter(table -> !fromPrimary.containsKey(table)).forEach(t -> sources.add(t.source()));
             int reads = views.size() + tables.size() - fromPrimary.size();
             Snapshot shared = scope.snapshot();
-            if (reads == 0 || (reads == 1 && views.size() == 1 && shared == null)) {
+            // One view may lag behind the tables of its own source, as it does between two statements.
+            boolean isOneView = reads == 1
+                    && views.size() == 1
+                    && (primary == null
+                            || sources.stream().allMatch(each -> each.equals(primary) || each.equals(Frontier.TIME)));
+            if (reads == 0 || (isOneView && shared == null)) {
                 return openAll(fromPrimary, null);
             }
+            List<Input.Table> beside = isOneView
+                    ? List.of()
+                    : tables.stream().filter(fromPrimary::containsKey).toList();
+            beside.forEach(table -> sources.add(table.source()));
+            PrimaryAtMoment agreement = new PrimaryAtMoment(cluster, job, scope, bindings, beside);
             Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
             CompletableFuture<List<Answer>> opened = snapshot.read(
                     job,
                     sources,
                     scope.minFrontier(),
+                    agreement::mayTryAnother,
                     at -> Futures.attempt(() -> {
                         requireCopied(at.moment());
                         tables.stream()
                                 .filter(table -> !fromPrimary.containsKey(table))
                                 .forEach(table -> requireSameNames(table, at.before()));
-                        return openAll(fromPrimary, at);
+                        return agreement.check(at.moment()).thenCompose(_ -> openAll(fromPrimary, at));
                     }));
             return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
         });
@@ -156,6 +172,23 @@ final class InputReader {
         return Arrays.stream(places)
                 .filter(place -> place < now.columns().size() && !now.dropped().contains(place))
                 .anyMatch(place -> placeOf.getOrDefault(now.columns().get(place).name(), place) != place);
+    }
+
+    /** The primary has every position that was acknowledged, but a client may name one that is yet to come. */
+    private CompletableFuture<Done> awaitMinFrontier() {
+        String source = primary;
+        if (source == null || !scope.minFrontier().has(source)) {
+            return Futures.done();
+        }
+        long wanted = scope.minFrontier().position(source);
+        return Futures.repeat(() -> cluster.controller().heads().has(source)
+                        && cluster.controller().heads().position(source) >= wanted
+                ? Futures.stop()
+                : cluster.summary(job, source)
+                        .thenCompose(
+                                summary -> summary.isPresent() && summary.get().head() >= wanted
+                                        ? Futures.stop()
+                                        : Futures.againAfter(job.sleep(HEAD_PERIOD))));
     }
 
     private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {

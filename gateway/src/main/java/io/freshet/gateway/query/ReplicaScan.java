@@ -11,18 +11,30 @@ import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
+import io.freshet.source.SourceReader;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** A read of a table as it was at a position, which its source's replicas answer. */
 record ReplicaScan(Input.Table input, Bindings bindings, long position) {
     /** The rows that pass the filter. */
     RowSource open(Cluster cluster) {
+        return filtered(cluster, (stream, sink) -> stream.snapshot(position, sink));
+    }
+
+    /** The rows that pass the filter among those that came or went after the position, up to a later one. */
+    RowSource touched(Cluster cluster, long upto) {
+        return filtered(cluster, (stream, sink) -> stream.changes(position, upto, sink));
+    }
+
+    private RowSource filtered(
+            Cluster cluster, BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read) {
         TableDef table = input.scan().table();
-        RowSource rows = ReplicaRows.ofTable(
+        RowSource rows = ReplicaRows.of(
                 cluster,
                 table,
                 input.columns(),
-                position,
+                read,
                 this::widen,
                 "source \"" + table.source() + "\" no longer keeps this transaction's moment");
         return Rows.filter(rows, width(), input.filter(), bindings);
@@ -62,7 +74,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
                     wide.addNull();
                 }
             }
-            result.add(entry.diff(), wide);
+            result.add(Math.abs(entry.diff()), wide);
         }
         return result.build();
     }

@@ -14,6 +14,7 @@ import io.freshet.postgres.log.SourceStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +41,20 @@ public final class Snapshot implements AutoCloseable {
     /**
      * Runs reads of these sources at the moment. Until a read has succeeded nobody has seen the moment, so a later one
      * is taken if it is behind {@code atLeast}, or if a view was still filling at it.
+     *
+     * @param mayTryAnother asked after each conflict of the reads
      */
     <T> CompletableFuture<T> read(
-            Job job, Collection<String> sources, Frontier atLeast, Function<Pinned, CompletableFuture<T>> reads) {
+            Job job,
+            Collection<String> sources,
+            Frontier atLeast,
+            BooleanSupplier mayTryAnother,
+            Function<Pinned, CompletableFuture<T>> reads) {
         return take(job).thenCompose(at -> {
             for (String source : sources) {
                 if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
                     close();
-                    return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, atLeast, reads));
+                    return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, atLeast, mayTryAnother, reads));
                 } else if (!at.moment.frontier().has(source)) {
                     throw conflict("this transaction's moment lacks source \"" + source + "\", which did not answer");
                 }
@@ -58,11 +65,14 @@ public final class Snapshot implements AutoCloseable {
                             conflict("this transaction's moment is before freshet.min_frontier"));
             return Futures.andFinally(result, () -> used |= !result.isCompletedExceptionally())
                     .exceptionallyCompose(failure -> {
-                        if (used || !Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                        if (used
+                                || !Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                                || !mayTryAnother.getAsBoolean()) {
                             return CompletableFuture.failedFuture(failure);
                         }
                         close();
-                        return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, atLeast, reads));
+                        return job.sleep(RETRY_DELAY)
+                                .thenCompose(_ -> read(job, sources, atLeast, mayTryAnother, reads));
                     });
         });
     }

@@ -1,0 +1,118 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables that are read at their primary, beside moments and frontiers. Each shipment is inserted after its order. */
+class ReadsAtThePrimarySimulationTest {
+    private static final String ORPHANS = "SELECT id FROM b.shipments WHERE id NOT IN (SELECT id FROM a.bought)";
+    private static final String EARLY_MOMENT = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM shipped";
+
+    private final Scenario scenario = new Scenario(1);
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways = new SqlGateways(scenario);
+    private final SqlClient client = SqlClient.patient(sim, gateways, "gateway-1");
+    private final SqlClient service = SqlClient.patient(sim, gateways, "gateway-2");
+
+    @BeforeEach
+    void define() {
+        scenario.loaded = false;
+        for (String table : List.of("a.bought", "a.notes", "b.shipments", "b.alerts")) {
+            succeed("CREATE TABLE " + table + " (id int PRIMARY KEY)");
+        }
+        succeed("CREATE MATERIALIZED VIEW shipped AS SELECT id FROM b.shipments");
+    }
+
+    @Test
+    void aBlockDoesNotJoinItsMomentToLaterRows() {
+        succeed(EARLY_MOMENT);
+        ship(1);
+        assertThat(client.run("INSERT INTO b.alerts " + ORPHANS).state()).isEqualTo("40001");
+    }
+
+    @Test
+    void otherRowsAndItsOwnWritesAreNoConflict() {
+        succeed(EARLY_MOMENT);
+        ship(1);
+        assertThat(succeed("INSERT INTO b.shipments VALUES (7); " + ORPHANS + " AND id > 5"))
+                .isEqualTo("7");
+        succeed("COMMIT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b.shipments", "shipped"})
+    void aStatementDoesNotJoinItsRowsToALaterMoment(String shipments) {
+        sim.network().setDelay(ofMillis(1), ofMillis(3));
+        String orphans = "SELECT count(*) FROM " + shipments + " WHERE id NOT IN (SELECT id FROM a.bought)";
+        for (int id = 0; id < 20; id++) {
+            succeed("BEGIN; INSERT INTO a.notes VALUES (1)");
+            // The moment is slow to come, and the view's store to answer.
+            sim.network().cut((from, to) -> from.equals("gateway-1") && !to.startsWith("a-"));
+            List<SqlClient.Answer> answers = send(orphans);
+            sim.runFor(ofMillis(id));
+            ship(id);
+            sim.runFor(ofMillis(150));
+            sim.network().heal();
+            sim.runUntil(() -> !answers.isEmpty());
+            SqlClient.Answer answer = answers.getFirst();
+            assertThat(answer.succeeded() ? answer.value() : answer.state()).isIn("0", "40001");
+            succeed("ROLLBACK");
+        }
+    }
+
+    @Test
+    void aLoneStatementStillNeverConflicts() {
+        keepShipping(0);
+        for (int round = 0; round < 5; round++) {
+            assertThat(succeed("INSERT INTO b.alerts " + ORPHANS + " RETURNING id"))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void aTableWaitsForAFrontierThatIsYetToCome() {
+        ship(1);
+        long last =
+                Long.parseLong(service.run("SHOW freshet.last_commit").value().replaceAll(".*b:", ""));
+        List<SqlClient.Answer> answers =
+                send("SET freshet.min_frontier = 'b:" + (last + 1) + "'; SELECT count(*) FROM b.shipments");
+        sim.runFor(ofSeconds(1));
+        ship(2);
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(answers.getFirst().value()).isEqualTo("2");
+    }
+
+    private void ship(int id) {
+        assertThat(service.run("INSERT INTO a.bought VALUES (" + id + ")").state())
+                .isNull();
+        assertThat(service.run("INSERT INTO b.shipments VALUES (" + id + ")").state())
+                .isNull();
+    }
+
+    private void keepShipping(int id) {
+        service.query(
+                "INSERT INTO a.bought VALUES (" + id + ")",
+                _ -> service.query("INSERT INTO b.shipments VALUES (" + id + ")", _ -> keepShipping(id + 1)));
+    }
+
+    private List<SqlClient.Answer> send(String sql) {
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        client.query(sql, answers::add);
+        return answers;
+    }
+
+    private String succeed(String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+}

@@ -1,0 +1,96 @@
+package io.freshet.gateway.query;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.plan.TableDef;
+import io.freshet.source.Operation;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Shows that what a statement has read at the primary, for the sake of its transaction's own writes, also held at the moment
+ * of its other inputs. The primary vouches for the answers once more after the moment, and the log from the moment to the
+ * head must then have no change of the rows that were read.
+ */
+final class PrimaryAtMoment {
+    private static final int MAX_MOMENTS = 3;
+
+    private final Cluster cluster;
+    private final Job job;
+    private final ReadScope scope;
+    private final Bindings bindings;
+    private final List<Input.Table> tables;
+    private int misses;
+    private boolean isRefused;
+
+    /** @param tables those that were read at the primary, all of one source */
+    PrimaryAtMoment(Cluster cluster, Job job, ReadScope scope, Bindings bindings, List<Input.Table> tables) {
+        this.cluster = cluster;
+        this.job = job;
+        this.scope = scope;
+        this.bindings = bindings;
+        this.tables = tables;
+    }
+
+    /** Whether a later moment may do, after a conflict. */
+    boolean mayTryAnother() {
+        return !isRefused && misses < MAX_MOMENTS;
+    }
+
+    /** Fails with 40001 unless the reads held at the moment, which must have been taken by now. */
+    CompletableFuture<Done> check(Moment moment) {
+        if (tables.isEmpty()) {
+            return Futures.done();
+        }
+        TableDef table = tables.getFirst().scan().table();
+        long position = moment.frontier().position(table.source());
+        return vouch(table)
+                .thenCompose(_ -> cluster.summary(job, table.source()))
+                .thenCompose(summary -> {
+                    long head = summary.orElseThrow(() -> miss(table)).head();
+                    Iterator<Input.Table> left = tables.iterator();
+                    return Futures.repeat(() -> head > position && left.hasNext()
+                            ? Futures.againAfter(
+                                    requireUntouched(new ReplicaScan(left.next(), bindings, position), head))
+                            : Futures.stop());
+                });
+    }
+
+    /** Any request fails if an earlier answer of the transaction would now be different. */
+    private CompletableFuture<?> vouch(TableDef table) {
+        Operation.Scan nothing = new Operation.Scan(table, Exprs.FALSE, List.of(), 0);
+        Operation read = new Operation.Read(nothing, Constants.encode(bindings), bindings.nowMicros());
+        isRefused = true;
+        return scope.read(job, table.source(), List.of(read)).thenRun(() -> isRefused = false);
+    }
+
+    private CompletableFuture<?> requireUntouched(ReplicaScan scan, long head) {
+        RowCursor cursor = new RowCursor(scan.touched(cluster, head));
+        return Futures.andFinally(cursor.read(job, 1, _ -> {}, Futures::done), cursor::close)
+                .exceptionallyCompose(failure -> Futures.hasState(failure, SqlState.SNAPSHOT_TOO_OLD)
+                        ? CompletableFuture.completedFuture(1L)
+                        : CompletableFuture.failedFuture(failure))
+                .thenAccept(touched -> {
+                    if (touched > 0) {
+                        throw miss(scan.input().scan().table());
+                    }
+                });
+    }
+
+    private SqlException miss(TableDef table) {
+        misses++;
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access: table " + table.qualifiedName()
+                        + " may have changed since the moment at which the rest of the statement reads");
+    }
+}
