@@ -19,6 +19,7 @@ Making each moment wait for a replica would put them in the path of every refres
 
 **Cost.** `freshet.changes` lacks the new commits until the controller is back. Two old disks that lack only commits which no replica received now look like any restart while the controller is away. Before, that was so only if no moment held them.
 No client can tell those two cases apart until the controller returns. The source then stops, and putting its folders back loses what it took meanwhile.
+Dropping its views keeps that, and loses the forgotten commits (`whatItTookBeforeItStoppedIsThereOnceItsViewsAreDropped`). Either way it takes two bad disks of one group, which no promise covers.
 
 **What can't be fixed.** If a replica is away or has restarted too, the source still waits for the controller. Take two runs. In one, these nodes restart on their own folders. In the other, they commit on, a view shows that,
 and they restart on copies from before, while the other replica lags. Every running node of the source has the same state in both, so whatever it does in the first it does in the second. There, taking a write gives a position

@@ -1,0 +1,20 @@
+# A transaction that writes saw a state that never existed
+
+**How it showed.** Every shipment was inserted after its order, but a statement over both sources found shipments without orders if its transaction wrote to one of them. A serializable block committed them 20 times of 20.
+A tester who had not written the code found it, with no fault.
+
+**Cause.** Tables of the written source are read at its primary, so that they show the transaction's writes. The other inputs were read at a moment that had nothing to do with that.
+
+**Fix.** `PrimaryAtMoment`. Once the moment is taken, one more request makes the primary check the earlier answers. Then the gateway asks for the head, and the replicas' log from the moment to there must touch no row that passes the scans' filters.
+A moment that nobody has seen is taken again, up to three times. Otherwise it is `40001`, and a lone statement is run again. One view of another source now needs a moment too.
+
+**Rejected.** Comparing the table at a replica would scan all of it for a read by key, and can't allow for the transaction's writes. Checking only at the primary misses rows that come and go meanwhile.
+
+**Test.** `ReadsAtThePrimarySimulationTest`, and `wrong/transaction-that-writes-sees-orphans`, which passes.
+
+**Cost.** Two more round trips for such a statement, and a read of the log if the source has moved. It needs the controller, and then a replica of the written source. It was not timed.
+
+## A read of tables ignored `min_frontier`
+
+The same tester found, with `promise/min-frontier-is-ignored-by-a-read-of-a-table`, that a read at the primary answered from before a position that was yet to come. It now asks the primary for its head until that has come,
+unless the controller has told of it already. So it needs no controller. The test is `aTableWaitsForAFrontierThatIsYetToCome`. Such a read waits while its source is down, where it gave `57P03` after 10 s.
