@@ -57,6 +57,27 @@ class PostgresErasuresTest {
         }
     }
 
+    @Test
+    void aCopyThatTakesTheDatabasesNameStopsTheSource() {
+        PostgresCluster servers = Following.shared(2);
+        try (Following source = Following.prepare("supplanted", servers, TABLE)) {
+            servers.primary().execute("postgres", "CREATE DATABASE supplanter TEMPLATE supplanted");
+            run(servers.createSource("supplanted"));
+            source.createView("supplanted_t", ALL);
+            source.write("UPDATE t SET n = 2");
+            source.assertSame("supplanted_t", ALL);
+            servers.primary()
+                    .execute(
+                            "postgres",
+                            "ALTER DATABASE supplanted ALLOW_CONNECTIONS false",
+                            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'supplanted'",
+                            "ALTER DATABASE supplanted RENAME TO supplanted_old; ALTER DATABASE supplanter RENAME TO supplanted");
+            source.awaitStatus("waiting_for", "another database");
+            run("ALTER SOURCE supplanted RESYNC");
+            source.assertSame("supplanted_t", ALL);
+        }
+    }
+
     /** It was seen with the log's history, but before the DDL, and it has not been restarted since. */
     @Test
     void aStandbyThatFollowsARestoredPrimaryHidesNoErasedDdl() {

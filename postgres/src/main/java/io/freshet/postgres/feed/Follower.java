@@ -4,6 +4,8 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Overlap;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Confidential;
+import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Layout;
@@ -14,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,7 @@ final class Follower {
         Session control = sessions.openForReplication(server, TIMEOUT);
         CatalogWatch watch = new CatalogWatch(control, source.publication());
         bench.leftOut().accept(watch.publication().leftOut());
+        requireSameDatabase(watch.publication().layout());
         String reason = snapshotReason != null
                 ? snapshotReason
                 : reasonForSnapshot(watch.publication().layout(), control);
@@ -111,6 +115,24 @@ final class Follower {
         }
     }
 
+    /** Another database that has taken the name shares the server's log, so nothing else shows that it may lack commits. */
+    private void requireSameDatabase(Layout layout) throws Stall {
+        Standing log = bench.log().standing();
+        Origin origin = log.origin();
+        Optional<String> followed = Ledger.of(log).map(Ledger::layout).flatMap(Follower::databaseOf);
+        if (origin != null
+                && origin.resyncs() == source.resyncs()
+                && followed.isPresent()
+                && databaseOf(layout).filter(now -> !now.equals(followed.get())).isPresent()) {
+            throw Stall.stopped("another database has the name of the one that was followed on "
+                    + Confidential.mark(server) + ". To follow that one, run " + Survey.resync(source));
+        }
+    }
+
+    private static Optional<String> databaseOf(Layout layout) {
+        return layout.tables().stream().findFirst().map(Layout.Table::birth).map(Layout.Birth::database);
+    }
+
     private @Nullable String reasonForSnapshot(Layout layout, Session control) throws SQLException, Stall {
         Ledger ledger = Ledger.of(bench.log().standing()).orElse(null);
         if (ledger == null || ledger.isSuspect()) {
@@ -118,6 +140,9 @@ final class Follower {
         }
         if (!continuity.hasAlterations(control)) {
             return "a failover or restore erased DDL that no view had shown";
+        }
+        if (bench.slot().isOfAnotherDatabase(control)) {
+            return "its replication slot is another database's";
         }
         // The slot may hold changes from a time when the publication did not exist, which the server refuses to decode.
         return ledger.stamp().equals(layout.stamp()) ? null : "the publication itself was altered";

@@ -99,7 +99,7 @@ final class SpareSlots {
         try (Session session = sessions.openForReplication(seen.server(), TIMEOUT)) {
             if (!seen.standby()) {
                 slot.drop(session);
-            } else if (usable) {
+            } else if (usable && !slot.isOfAnotherDatabase(session)) {
                 slot.advance(session, shared);
             } else {
                 hastener.create(() -> slot.create(session, false));

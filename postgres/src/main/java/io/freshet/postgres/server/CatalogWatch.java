@@ -14,7 +14,7 @@ import java.util.TreeSet;
 public final class CatalogWatch {
     /** Any change to a catalog row gives it a new {@code xmin}. Vacuum's updates in place don't. */
     private static final String FINGERPRINT = """
-            PREPARE fingerprint AS SELECT pg_is_in_recovery() || ' ' || count(*) || ' ' || sum(hashtextextended(x::text, 0)) FROM (
+            PREPARE fingerprint AS SELECT pg_is_in_recovery() || ' ' || (%5$s) || ' ' || count(*) || ' ' || sum(hashtextextended(x::text, 0)) FROM (
               SELECT xmin FROM pg_publication UNION ALL SELECT xmin FROM pg_publication_rel UNION ALL SELECT xmin FROM pg_publication_namespace
               UNION ALL SELECT xmin FROM pg_class WHERE oid = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (%2$s) AND attnum > 0
@@ -23,6 +23,9 @@ public final class CatalogWatch {
               UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (%3$s)
               UNION ALL SELECT xmin FROM pg_namespace WHERE oid = ANY (%4$s)
               UNION ALL SELECT xmin FROM pg_enum WHERE enumtypid = ANY (%3$s)) AS rows(x)""";
+
+    /** A hash, since the name need not be in the database's encoding. */
+    private static final String DATABASE = "SELECT hashtextextended(current_database(), 0)";
 
     private static final String SCHEMAS = """
             SELECT relnamespace FROM pg_class WHERE oid = ANY (%s) UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (%s)""";
@@ -38,6 +41,7 @@ public final class CatalogWatch {
 
     private final Session session;
     private final String name;
+    private final String database;
     private final ParentWatch parents;
     private Publication publication;
     private String fingerprint = "";
@@ -47,6 +51,7 @@ public final class CatalogWatch {
     public CatalogWatch(Session session, String name) throws SQLException {
         this.session = session;
         this.name = name;
+        this.database = text(DATABASE);
         this.parents = new ParentWatch(session);
         this.publication = describe();
     }
@@ -97,9 +102,14 @@ public final class CatalogWatch {
                         Session.oids(described.relations()),
                         Session.oids(withOwnColumns),
                         Session.oids(described.types()),
-                        Session.oids(schemas)));
+                        Session.oids(schemas),
+                        DATABASE));
         census = takeCensus();
         fingerprint = text("EXECUTE fingerprint; COMMIT");
+        // A standby replays a renaming without ending its sessions, and another database may have the name by now.
+        if (!text(DATABASE).equals(database)) {
+            throw new SQLException("the database has been renamed");
+        }
         return described;
     }
 

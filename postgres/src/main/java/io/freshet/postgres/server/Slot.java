@@ -62,6 +62,12 @@ public record Slot(String name) {
                 .findFirst();
     }
 
+    /** Whether the slot was made in another database than the session's, as one that had its name. */
+    public boolean isOfAnotherDatabase(Session session) throws SQLException {
+        return !session.all("SELECT 1 " + row() + " AND database <> current_database()", _ -> true)
+                .isEmpty();
+    }
+
     /** The server keeps its log from here on for the slot. That is nowhere if it has no such slot. */
     public long restartPoint(Session session) throws SQLException {
         return session
