@@ -9,6 +9,6 @@ Script: `wrong/source-follows-a-database-that-was-renamed-away`. Found by a test
 **Fix.** The fingerprint that is checked behind every batch has the database's name, and a change of it ends the try before the batch is logged. A new try stops if the tables' database is not the one in the ledger,
 until `RESYNC` or until the old one has its name again. A slot that was left in the old database is made again.
 
-**Test.** `PostgresErasuresTest.aCopyThatTakesTheDatabasesNameStopsTheSource`.
+**Test.** `PostgresErasuresTest.aCopyThatTakesTheDatabasesNameStopsTheSource`, which was seen failing without the check of the name. A trial with two standbys went through a plain renaming, a swap and its undoing, `RESYNC` and the loss of the decoded standby.
 
 **Cost.** A database that is dropped and loaded again under its name now needs `RESYNC` too. If the role may not call `pg_control_system()`, the ledger doesn't name its database, and the source takes a new snapshot instead of stopping.
