@@ -36,3 +36,5 @@ SELECT current_time
 SELECT * FROM jsonb_to_recordset('[]') AS r (a integer[])
 SELECT ROW(a) IS DISTINCT FROM NULL FROM s.t
 UPDATE s.t SET a = 1 RETURNING old.a
+SELECT count(*) OVER (PARTITION BY NOT a >= 2) FROM s.t GROUP BY ROLLUP (a < 2, NOT a >= 2)
+SELECT DISTINCT a < 2, NOT a >= 2 FROM s.t GROUP BY ROLLUP (a < 2, NOT a >= 2)

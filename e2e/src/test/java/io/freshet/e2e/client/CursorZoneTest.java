@@ -29,6 +29,14 @@ class CursorZoneTest {
             "SELECT 1 FROM orders.wire WHERE (to_timestamp(id) AT TIME ZONE 'UTC')::date > '1960-01-01'",
             "SELECT to_timestamp(id)::date FROM (SELECT * FROM orders.wire ORDER BY -id) s",
             "SELECT * FROM (SELECT -id FROM orders.wire ORDER BY -id) s",
+            "SELECT to_timestamp(id)::date, sum(id) OVER (ORDER BY -id) FROM orders.wire ORDER BY -id",
+            "SELECT to_timestamp(id)::date, sum(id) OVER (ORDER BY -id) FROM orders.wire ORDER BY -id DESC",
+            "SELECT to_timestamp(id)::date FROM (SELECT * FROM orders.wire ORDER BY note LIMIT 5) s ORDER BY note",
+            "SELECT * FROM (SELECT to_timestamp(id)::date, note FROM orders.wire ORDER BY note) s ORDER BY note",
+            "SELECT to_timestamp(g)::date FROM generate_series(1, 3) WITH ORDINALITY s (g, n) ORDER BY n",
+            "SELECT to_timestamp(g)::date FROM generate_series(1, 3) g ORDER BY g",
+            "SELECT to_timestamp(g)::date FROM (VALUES (1, 1), (2, 1), (3, 1)) v (g, k) WHERE k = 1 ORDER BY k",
+            "SELECT to_timestamp(id)::date FROM orders.wire ORDER BY id",
             "SELECT note FROM orders.wire ORDER BY id");
 
     @TestFactory
@@ -65,10 +73,28 @@ class CursorZoneTest {
         try (Client client = Client.of(1)) {
             for (String query : List.of(
                     "SELECT * FROM (SELECT %s ORDER BY -g) s",
-                    "WITH w AS (SELECT %s ORDER BY -g) SELECT * FROM w", "SELECT DISTINCT ON (-g) %s")) {
+                    "WITH w AS (SELECT %s ORDER BY -g) SELECT * FROM w",
+                    "SELECT DISTINCT ON (-g) %s",
+                    "SELECT %s WINDOW w AS (ORDER BY -g) ORDER BY -g, rank() OVER w",
+                    "SELECT to_timestamp(g)::date, generate_series(1, 2), %s")) {
                 client.run("BEGIN", LIMA, DECLARE.formatted(query.formatted(days)), TOKYO);
-                assertThat(client.value(FETCH)).as(query).isEqualTo("1970-01-01");
+                assertThat(client.value(FETCH)).as(query).startsWith("1970-01-01");
                 client.run(LIMA);
+                assertThat(client.error(FETCH)).as(query).isEqualTo("0A000");
+                client.run("ROLLBACK");
+            }
+        }
+    }
+
+    @Test
+    void resultsThatPostgresComputesAfterItsSortAreRefused() throws SQLException {
+        try (Client client = Client.of(1)) {
+            for (String result : List.of(
+                    "(SELECT to_timestamp(h)::date FROM generate_series(g, g) h)",
+                    "unnest(ARRAY[to_timestamp(g)::date])",
+                    "to_timestamp(g)::date" + " + g".repeat(10))) {
+                String query = "SELECT " + result + " FROM generate_series(1, 3) g ORDER BY -g";
+                client.run("BEGIN", LIMA, DECLARE.formatted(query), FETCH, TOKYO);
                 assertThat(client.error(FETCH)).as(query).isEqualTo("0A000");
                 client.run("ROLLBACK");
             }

@@ -202,5 +202,12 @@ SELECT count(*) FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b OR true) 
 SELECT b, NOT NOT b, (NOT NOT b)::text FROM (VALUES (true), (false)) t (b) GROUP BY ROLLUP (b, NOT NOT b) ORDER BY 1, 2
 SELECT coalesce(2, a) + 1 FROM (VALUES (1), (3)) t (a) WHERE a > 5 GROUP BY ROLLUP (coalesce(2, a))
 SELECT count(*) OVER (PARTITION BY coalesce(2, a)), count(*) OVER (ORDER BY coalesce(2, a) RANGE 1 PRECEDING) FROM (VALUES (1), (3)) t (a) GROUP BY ROLLUP (coalesce(2, a)) ORDER BY 1, 2
+SELECT rank() OVER (ORDER BY coalesce(2, a) RANGE 1 PRECEDING) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY ROLLUP (coalesce(2, a)) ORDER BY 1
+SELECT count(*) OVER (ORDER BY 1 + 1 RANGE BETWEEN 2 PRECEDING AND 2 PRECEDING) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY ROLLUP (1 + 1) ORDER BY 1
+SELECT rank() OVER (ORDER BY a + 1 RANGE 1 PRECEDING) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY ROLLUP (a + 1) ORDER BY 1
+SELECT p = true, (SELECT p::text) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY GROUPING SETS (p, p = true) ORDER BY 1, 2
+SELECT p = true, p, count(*) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY GROUPING SETS (p, p = true) ORDER BY 2, 3
+SELECT count(a < 2) OVER () FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY (a < 2) = true, ROLLUP (a < 2)
+SELECT count(*) OVER (PARTITION BY p) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY ROLLUP (p, p = true) ORDER BY 1
 SELECT a < 2, NOT a >= 2, count(*) OVER () FROM (VALUES (1), (3)) t (a) GROUP BY a, ROLLUP (a < 2) ORDER BY 1, 2
 SELECT (a > 1)::text, grouping(a > 1) FROM (VALUES (1), (2)) t (a) GROUP BY GROUPING SETS (NOT a <= 1, a > 1) ORDER BY a > 1, 1

@@ -9,9 +9,9 @@ import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.CachedStatement;
-import io.freshet.gateway.statement.Computed;
 import io.freshet.gateway.statement.OpenQuery;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.sql.bound.Computed;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +62,7 @@ final class ZonedRows {
 
     private CompletableFuture<Done> move(Job job, Planned moved, RowCursor rows) {
         OpenQuery before = query;
-        Computed computed = rows.taken() > 0 ? Computed.afterFirstRow(statement.syntax()) : Computed.NONE;
+        Computed computed = rows.taken() > 0 ? before.planned().prepared().afterFirstRow() : Computed.NONE;
         return job.evaluate(() -> before.conversionTo(moved, computed).stream()
                         .map(Evaluator::compile)
                         .toList())

@@ -6,6 +6,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.resolve.Zoning;
 import io.freshet.plan.Plan;
 import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Computed;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -67,7 +67,7 @@ public record Planned(
                 catalog,
                 zone,
                 literalZone,
-                new Prepared(prepared.statement(), prepared.parameterTypes(), calls),
+                new Prepared(prepared.statement(), prepared.parameterTypes(), calls, prepared.afterFirstRow()),
                 shape,
                 select == null ? compiled : query().of(select),
                 needs);

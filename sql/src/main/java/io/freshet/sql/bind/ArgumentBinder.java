@@ -9,6 +9,7 @@ import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
+import io.freshet.sql.bound.Computed;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class ArgumentBinder {
             List<Expr> converted = IntStream.range(0, types.size())
                     .mapToObj(i -> convert(context, given.get(i), types.get(i), i + 1))
                     .toList();
-            return context.prepared(StatementBinder.select(arguments.withValues(converted), context));
+            return context.prepared(StatementBinder.select(arguments.withValues(converted), context), Computed.NONE);
         });
     }
 

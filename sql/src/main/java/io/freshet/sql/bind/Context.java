@@ -11,6 +11,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Computed;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
 import io.freshet.sql.bound.SessionCall;
@@ -51,6 +52,9 @@ final class Context {
 
     /** The tables that have been looked up by name, by their ids. */
     final Map<Long, TableDef> namedTables = new LinkedHashMap<>();
+
+    /** One for each SELECT with an ORDER BY or a set-returning result. */
+    final IdentityHashMap<Query.Body, LastSort> lastSorts = new IdentityHashMap<>();
 
     /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
     final Deque<CommonTable> openTables = new ArrayDeque<>();
@@ -196,7 +200,7 @@ final class Context {
         return new Bound.Define(tag, changes, notices, List.copyOf(namedTables.values()), databases.namedEnums());
     }
 
-    Prepared prepared(Bound statement) {
-        return new Prepared(statement, resolver.parameterTypes(), List.copyOf(sessionCalls));
+    Prepared prepared(Bound statement, Computed afterFirstRow) {
+        return new Prepared(statement, resolver.parameterTypes(), List.copyOf(sessionCalls), afterFirstRow);
     }
 }

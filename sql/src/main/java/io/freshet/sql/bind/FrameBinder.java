@@ -20,7 +20,6 @@ import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Sort;
 import java.util.List;
-import java.util.Map;
 
 /** Binds a window's definition: its partitioning, order and frame. */
 final class FrameBinder {
@@ -39,8 +38,8 @@ final class FrameBinder {
         this.expressions = expressions;
     }
 
-    Framed bind(WindowSpec over, Map<String, WindowSpec> named) {
-        WindowSpec spec = over.extending(named);
+    Framed bind(WindowSpec over, Windows windows) {
+        WindowSpec spec = over.extending(windows.named());
         List<Expr> partition = Lists.map(expressions.bindAll(spec.partition()), context::comparable);
         List<Sort> order = Lists.map(spec.order(), expressions::sort);
         WindowSpec.Frame frame = spec.frame();
@@ -57,6 +56,9 @@ final class FrameBinder {
             throw new SqlException(
                     SqlState.WINDOWING_ERROR,
                     "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+        }
+        if (byValue) {
+            order = List.of(order.getFirst().map(item -> windows.standIn(item, context.ids)));
         }
         return new Framed(
                 new Window(partition, byValue ? List.of(order.getFirst().map(this::widen)) : order),

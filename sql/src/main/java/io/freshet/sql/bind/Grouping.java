@@ -48,12 +48,7 @@ final class Grouping {
     /** Each way in which a key is written, with {@link Unwritten}'s marks. */
     private final Set<Expr> spellings = new HashSet<>();
 
-    /**
-     * With several sets, the key that PostgreSQL reads for each {@link Simplified} form of one. Of keys with the same form
-     * that is the first among the results and the order's items, which so stands for the others too.
-     */
-    private final Map<Expr, Column> simplifiedKeys = new HashMap<>();
-
+    private final SimplifiedKeys simplified = new SimplifiedKeys(this::isInEverySet);
     private final Map<Column, Expr> rewrittenSubqueries = new HashMap<>();
 
     Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct, OutputList outputs) {
@@ -68,20 +63,19 @@ final class Grouping {
             }
         }
         List<Expr> results = outputs.entries();
-        Map<Expr, Column> firsts = new HashMap<>();
-        for (Expr key : written.stream()
+        List<Expr> listed = written.stream()
                 .flatMap(List::stream)
                 .filter(Collections.<Expr>newSetFromMap(new IdentityHashMap<>())::add)
                 .sorted(Comparator.comparingInt(key -> results.contains(key) ? results.indexOf(key) : results.size()))
-                .toList()) {
-            Expr spelling = Unwritten.bare(level.unwritten.marked(key));
+                .toList();
+        if (sets.size() > 1) {
+            listed.reversed().forEach(this::takeOverColumn);
+        }
+        for (Expr key : listed) {
+            Expr spelling = spellingOf(key);
             spellings.add(spelling);
-            Expr simple = sets.size() > 1 ? Simplified.of(spelling) : key;
-            if (sets.size() > 1 && !Exprs.columns(simple).isEmpty()) {
-                Column first = firsts.computeIfAbsent(simple, _ -> columnOf(key));
-                Stream.of(simple, columnOf(key))
-                        .filter(form -> !form.equals(first))
-                        .forEach(form -> simplifiedKeys.put(form, first));
+            if (sets.size() > 1) {
+                simplified.add(spelling, columnOf(key));
             }
         }
         if (!level.groupings.keySet().stream().flatMap(List::stream).map(asKey).allMatch(keys::containsKey)) {
@@ -91,19 +85,35 @@ final class Grouping {
         }
     }
 
+    private Expr spellingOf(Expr key) {
+        return Unwritten.bare(level.unwritten.marked(key));
+    }
+
+    /** PostgreSQL's subqueries read the first key that simplifies to a column, so that key gets the column's identity. */
+    private void takeOverColumn(Expr key) {
+        if (Simplified.of(spellingOf(key)) instanceof Column column
+                && keys.containsValue(column)
+                && column.type().equals(key.type())
+                && level.isInput(column)) {
+            Column own = columnOf(key);
+            keys.replaceAll((_, held) -> held.equals(column) ? own : held);
+            keys.put(key, column);
+        }
+    }
+
     private Column columnFor(Expr key) {
         return key instanceof Column column && level.isInput(column) ? column : context.ids.fresh(key.type());
     }
 
     /** An expression over the input, as one over the groups. */
     Expr rewrite(Expr expression) {
-        return afterSimplifying(asWritten(expression));
+        return afterSimplifying(asWritten(expression), expression);
     }
 
     /** The same for a whole result, or a whole item of an order, which may be a key itself. */
     Expr rewriteWhole(Expr expression) {
         Expr marked = asWritten(expression);
-        return marked instanceof Column key && isWritten(key) ? key : afterSimplifying(marked);
+        return marked instanceof Column key && isWritten(key) ? key : afterSimplifying(marked, expression);
     }
 
     /** Only the first result that is written as a key is that key itself. */
@@ -114,6 +124,29 @@ final class Grouping {
                 field -> field.with(seen.add(field.value()) ? rewriteWhole(field.value()) : rewrite(field.value())));
     }
 
+    /** PostgreSQL sorts by the first of the keys that simplify alike, whichever is written. That one only breaks ties here. */
+    List<Sort> rewriteOrder(List<Sort> order) {
+        List<Sort> written = Lists.map(order, sort -> sort.map(this::rewriteWhole));
+        return Orders.then(Lists.map(written, sort -> sort.map(simplified::firstAlike)), written);
+    }
+
+    /**
+     * A rewritten value by which a window or DISTINCT tells rows apart. If it is not the first of some keys that simplify alike,
+     * PostgreSQL compares neighbours that it has sorted by that first one, so its answer depends on how its sort leaves ties.
+     */
+    Expr compared(Expr value) {
+        Expr first = simplified.firstAlike(value);
+        if (!first.equals(value) && !isStored() && sets.stream().anyMatch(set -> has(set, first) != has(set, value))) {
+            throw SqlException.unsupported(
+                    "a window or DISTINCT over a grouping key that simplifies to the same as another");
+        }
+        return value;
+    }
+
+    private boolean has(Set<Expr> set, Expr column) {
+        return set.stream().map(this::columnOf).anyMatch(column::equals);
+    }
+
     /** A column that a primary key determines is a key too, but not one of the query's. */
     private boolean isWritten(Column key) {
         return !level.isInput(key) || spellings.contains(key);
@@ -121,17 +154,17 @@ final class Grouping {
 
     /** PostgreSQL tests a condition on keys that every set has before it groups. */
     Expr rewriteHaving(Expr having) {
-        if (simplifiedKeys.isEmpty()) {
+        if (simplified.isEmpty()) {
             return rewrite(having);
         }
         return Exprs.and(Lists.map(Exprs.conjuncts(asWritten(having)), test -> {
             boolean early = !Exprs.anyMatch(test, part -> part instanceof Column column && !isInEverySet(column));
-            return early ? Unwritten.plain(test) : afterSimplifying(test, false);
+            return early ? Unwritten.plain(test) : simplified.matchedIn(test, false);
         }));
     }
 
     private boolean isInEverySet(Column column) {
-        return sets.stream().allMatch(set -> set.stream().map(this::columnOf).anyMatch(column::equals));
+        return sets.stream().allMatch(set -> has(set, column));
     }
 
     /** With each part that is written as a key replaced. It still has its marks. */
@@ -187,29 +220,9 @@ final class Grouping {
         return !Exprs.anyMatch(expression, part -> part instanceof Column && !keys.containsKey(part));
     }
 
-    private Expr afterSimplifying(Expr marked) {
-        return afterSimplifying(marked, !level.windows.isEmpty());
-    }
-
-    /** @param afterWindows whether it is computed above a window, where a column that every set has is not a key's part */
-    private Expr afterSimplifying(Expr marked, boolean afterWindows) {
-        if (simplifiedKeys.isEmpty()) {
-            return Unwritten.plain(marked);
-        }
-        Expr simple = Simplified.of(marked);
-        Expr matched = Unwritten.plain(withSimplifiedKeys(simple, afterWindows));
-        return matched.equals(Unwritten.plain(simple)) ? Unwritten.plain(marked) : matched;
-    }
-
-    private Expr withSimplifiedKeys(Expr simple, boolean afterWindows) {
-        Column key = simplifiedKeys.get(simple);
-        boolean apart = key != null
-                && afterWindows
-                && !(simple instanceof Column)
-                && Exprs.anyMatch(simple, part -> part instanceof Column column && isInEverySet(column));
-        return key != null && !apart
-                ? key
-                : Unwritten.bare(simple).mapChildren(child -> withSimplifiedKeys(child, afterWindows));
+    /** A window's own items are computed below it. */
+    private Expr afterSimplifying(Expr marked, Expr written) {
+        return simplified.matchedIn(marked, !level.windows.isEmpty() && !level.windows.hasItem(written));
     }
 
     private Expr column(Column column) {
@@ -245,7 +258,7 @@ final class Grouping {
 
     /** What the binder has put together may have lost its marks. */
     private Expr rewriteMadeUp(Expr expression) {
-        return afterSimplifying(withKeys(level.unwritten.marked(expression), true));
+        return afterSimplifying(withKeys(level.unwritten.marked(expression), true), expression);
     }
 
     /** A column that isn't grouped by may still be used if its table's whole primary key is. */
@@ -307,6 +320,14 @@ final class Grouping {
 
     private static boolean listsEveryRow(AggregateCall call) {
         return !call.distinct() && (call.kind() == AggregateKind.ARRAY_AGG || call.kind() == AggregateKind.STRING_AGG);
+    }
+
+    /** The keys that PostgreSQL has to sort by, since it hashes no groups for an aggregate with DISTINCT or an order. */
+    List<Expr> sortedKeys() {
+        boolean sorts = level.aggregates.keySet().stream()
+                .anyMatch(aggregation ->
+                        aggregation.call().distinct() || !aggregation.order().isEmpty());
+        return sorts ? List.copyOf(keys.values()) : List.of();
     }
 
     /** What is left of the input's order among the groups. With {@code whole}, no two groups of a set tie in it. */

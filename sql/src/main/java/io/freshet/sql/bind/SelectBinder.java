@@ -59,7 +59,8 @@ final class SelectBinder {
         OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
         // These multiply the rows even if no result takes their values, as pg_typeof does not.
         List<Expr> listedSets = level.sets.columns();
-        rel = context.subqueries.filter(rel, expressions.condition(select.where(), Clause.WHERE));
+        Expr where = expressions.condition(select.where(), Clause.WHERE);
+        rel = context.subqueries.filter(rel, where);
         Expr having = expressions.condition(select.having(), Clause.HAVING);
         Query.GroupBy groupBy = select.groupBy();
         if (groupBy != null) {
@@ -76,14 +77,16 @@ final class SelectBinder {
         UnaryOperator<Expr> regroup = grouping == null ? UnaryOperator.identity() : grouping::rewrite;
         if (grouping != null) {
             fields = grouping.rewriteResults(fields);
-            order = Lists.map(order, sort -> sort.map(grouping::rewriteWhole));
-            distinctOn = Lists.map(distinctOn, grouping::rewriteWhole);
+            order = grouping.rewriteOrder(order);
+            if (select.distinct()) {
+                fields = Lists.map(fields, field -> field.with(grouping.compared(field.value())));
+            }
+            distinctOn = Lists.map(distinctOn, item -> grouping.compared(grouping.rewriteWhole(item)));
             having = grouping.rewriteHaving(having);
         }
         Windows.Computation windows = level.windows.rewrite(
                 regroup,
-                grouping == null ? regroup : item -> grouping.rewriteWhole(outputs.asKey(item)),
-                level.unwritten::isWritten);
+                grouping == null ? regroup : item -> grouping.compared(grouping.rewriteWhole(outputs.asKey(item))));
 
         List<Expr> results =
                 Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
@@ -91,6 +94,7 @@ final class SelectBinder {
                 level.sets.take(context.subqueries.needs(Lists.concat(results, listedSets), Rel.UNIT), context);
         List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
 
+        Input filtered = new Input(rel, scope.names(), arrival);
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
             boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);
@@ -98,6 +102,20 @@ final class SelectBinder {
             arrival = grouping.orderAfter(arrival, !sets.isEmpty());
         } else if (!sets.isEmpty()) {
             arrival = Orders.rowByRow(new Input(rel, scope.names(), arrival));
+        }
+        if (!order.isEmpty() || !sets.isEmpty()) {
+            context.lastSorts.put(
+                    select,
+                    new LastSort(
+                            select,
+                            filtered,
+                            where,
+                            grouping == null ? filtered.order() : arrival,
+                            windows.sorts(),
+                            grouping == null ? List.of() : grouping.sortedKeys(),
+                            Field.values(fields),
+                            sets,
+                            order));
         }
         rel = windows.over(rel, Lists.concat(results, arrays), arrival, context);
         arrival = Orders.then(windows.order(), arrival);

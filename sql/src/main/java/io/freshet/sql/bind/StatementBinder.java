@@ -42,7 +42,8 @@ public final class StatementBinder {
                 environment,
                 declared,
                 parsed.parameters(),
-                context -> context.prepared(new StatementBinder(context).bind(statement)));
+                context -> context.prepared(
+                        new StatementBinder(context).bind(statement), FirstRow.computed(statement, context)));
     }
 
     public static SqlType type(TypeName name, Catalog catalog) {

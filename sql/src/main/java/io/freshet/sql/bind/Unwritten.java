@@ -31,11 +31,6 @@ final class Unwritten {
         return parts.contains(expression) ? mark(inside) : inside;
     }
 
-    /** Whether this very expression was bound from one of the query's. */
-    boolean isWritten(Expr bound) {
-        return written.contains(bound);
-    }
-
     static Expr mark(Expr part) {
         return new Expr.Call(MARK, List.of(part), part.type());
     }

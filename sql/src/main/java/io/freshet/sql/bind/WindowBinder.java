@@ -65,8 +65,7 @@ final class WindowBinder {
             throw SqlException.unsupported("DISTINCT or ORDER BY in the arguments of a window function");
         }
         return scope.level().within(Clause.WINDOW, () -> {
-            FrameBinder.Framed framed = new FrameBinder(context, expressions)
-                    .bind(over, scope.level().windows.named());
+            FrameBinder.Framed framed = new FrameBinder(context, expressions).bind(over, scope.level().windows);
             if (AggregateBinder.isAggregate(call.function().name())) {
                 return new AggregateBinder(context, scope, expressions)
                         .express(

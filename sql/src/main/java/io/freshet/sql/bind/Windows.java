@@ -1,8 +1,10 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.Check;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.AggregateCall;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
@@ -17,21 +19,33 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A query level's window functions, by the window that they share, and the operators that compute them. */
 final class Windows {
     /** A partitioning and an order. Without an order, every frame that isn't counted in rows is the whole partition. */
-    record Window(List<Expr> partition, List<Sort> order) {}
+    record Window(List<Expr> partition, List<Sort> order) {
+        /** What PostgreSQL sorts by. An item of the partitioning takes its direction from the order, if it is there too. */
+        List<Sort> sort() {
+            return Orders.then(
+                    Lists.map(
+                            Orders.ascending(partition),
+                            part -> order.stream()
+                                    .filter(item -> item.value().equals(part.value()))
+                                    .findFirst()
+                                    .orElse(part)),
+                    order);
+        }
+    }
 
     private record Use(Window window, WindowCall call) {}
 
@@ -39,6 +53,7 @@ final class Windows {
 
     private Map<String, WindowSpec> named = Map.of();
     private final Map<Use, Column> columns = new LinkedHashMap<>();
+    private final Map<Expr, Column> standIns = new LinkedHashMap<>();
 
     void define(Map<String, WindowSpec> definitions) {
         named = definitions;
@@ -56,67 +71,65 @@ final class Windows {
         return columns.isEmpty();
     }
 
+    /** Whether a window is partitioned or ordered by this. */
+    boolean hasItem(Expr value) {
+        return standIns.containsKey(value)
+                || columns.keySet().stream()
+                        .flatMap(use -> use.window.sort().stream())
+                        .anyMatch(sort -> sort.value().equals(value));
+    }
+
     boolean occurIn(BitSet used) {
         return columns.values().stream().anyMatch(column -> used.get(column.index()));
+    }
+
+    /**
+     * What stands for the order's item in a RANGE frame with an offset, until the calls are rewritten. The order and the edges
+     * are computed from the item, which must still be found in them: a constant would be folded.
+     */
+    Column standIn(Expr item, ColumnIds ids) {
+        return standIns.computeIfAbsent(item, _ -> ids.fresh(item.type()));
     }
 
     /**
      * The calls, with each expression in them and their windows rewritten.
      *
      * @param whole for an item of a partitioning or an order
-     * @param isWritten whether the query says a cast, or else the frame has put it around its order's value
      */
-    Computation rewrite(UnaryOperator<Expr> rewrite, UnaryOperator<Expr> whole, Predicate<Expr> isWritten) {
+    Computation rewrite(UnaryOperator<Expr> rewrite, UnaryOperator<Expr> whole) {
+        Map<Expr, Expr> items = new HashMap<>();
+        standIns.forEach((item, standIn) -> items.put(standIn, whole.apply(item)));
         Map<Window, List<Result>> byWindow = new LinkedHashMap<>();
+        Set<List<Sort>> sorts = new LinkedHashSet<>();
         List<Expr> inputs = new ArrayList<>();
-        UnaryOperator<Expr> noted = expression -> {
-            inputs.add(expression);
-            return expression;
+        BiFunction<Expr, UnaryOperator<Expr>, Expr> noted = (part, otherwise) -> {
+            inputs.add(
+                    Exprs.anyMatch(part, items::containsKey)
+                            ? Exprs.transform(part, node -> items.getOrDefault(node, Evaluator.foldNode(node)))
+                            : otherwise.apply(part));
+            return inputs.getLast();
         };
         columns.forEach((use, column) -> {
-            Set<Expr> edges = edgesOf(use.call);
-            UnaryOperator<Expr> ordering = edges.isEmpty() ? whole : byValue(use.window, whole, isWritten);
             Window window = new Window(
-                    Lists.map(use.window.partition, item -> noted.apply(whole.apply(item))),
-                    Lists.map(use.window.order, sort -> sort.map(item -> noted.apply(ordering.apply(item)))));
-            WindowCall call = use.call.mapExpressions(
-                    part -> noted.apply((edges.contains(part) ? ordering : rewrite).apply(part)));
+                    Lists.map(use.window.partition, item -> noted.apply(item, whole)),
+                    Lists.map(use.window.order, sort -> sort.map(item -> noted.apply(item, whole))));
+            WindowCall call = use.call.mapExpressions(part -> noted.apply(part, rewrite));
             byWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(new Result(call, column));
+            List<Sort> written = use.window.order.stream()
+                    .flatMap(sort -> items.keySet().stream()
+                            .filter(standIn -> Exprs.anyMatch(sort.value(), standIn::equals))
+                            .map(standIn -> sort.map(_ -> Check.notNull(items.get(standIn), "an order's item"))))
+                    .toList();
+            sorts.add((written.isEmpty() ? window : new Window(window.partition, written)).sort());
         });
-        return new Computation(byWindow, inputs);
-    }
-
-    /** The very expressions of the frame's edges that lie at an offset from the order's value. */
-    private static Set<Expr> edgesOf(WindowCall call) {
-        Set<Expr> edges = Collections.newSetFromMap(new IdentityHashMap<>());
-        var _ = call.mapEdges(edge -> {
-            if (edge instanceof WindowCall.Edge.AtValue(Expr value)) {
-                edges.add(value);
-            }
-            return edge;
-        });
-        return edges;
-    }
-
-    /** Rewrites such an edge, or the order. They are made of the order's item and of constants. */
-    private static UnaryOperator<Expr> byValue(Window window, UnaryOperator<Expr> whole, Predicate<Expr> isWritten) {
-        Expr value = window.order.getFirst().value();
-        Expr item = value instanceof Expr.Cast cast && !isWritten.test(cast) ? cast.operand() : value;
-        return Exprs.columns(item).isEmpty()
-                ? UnaryOperator.identity()
-                : expression -> replaced(expression, item, whole.apply(item));
-    }
-
-    private static Expr replaced(Expr expression, Expr part, Expr replacement) {
-        return expression.equals(part)
-                ? replacement
-                : expression.mapChildren(child -> replaced(child, part, replacement));
+        sorts.remove(List.<Sort>of());
+        return new Computation(byWindow, inputs, List.copyOf(sorts));
     }
 
     record Result(WindowCall call, Column column) {}
 
-    /** The windows to compute, and every expression that they evaluate. */
-    record Computation(Map<Window, List<Result>> windows, List<Expr> inputs) {
+    /** The windows to compute, every expression that they evaluate, and the orders that PostgreSQL sorts in for them. */
+    record Computation(Map<Window, List<Result>> windows, List<Expr> inputs, List<List<Sort>> sorts) {
         /** The input with each call's column, but of its own only those that the calls or later expressions need. */
         Rel over(Rel input, List<Expr> later, List<Sort> arrival, Context context) {
             if (windows.isEmpty()) {
