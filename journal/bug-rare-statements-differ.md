@@ -16,10 +16,10 @@ That fix also broke windows, which the random queries lacked: a tester who had n
 
 **Not matched.** With a window over two keys that simplify alike, such as `p` and `p = true`, PostgreSQL 18.6 often fails with `XX000`. Otherwise its counts can fit neither key: they look as if it sorted by one
 and divided by the other. Freshet partitions by the key that is written. The tester also found that PostgreSQL's subqueries read the first of two such keys, where Freshet's read the column that they name. That was not tried.
-Both are open, as `keys-that-simplify-alike`. Of 1,800 random queries with windows, 34 failed in PostgreSQL, and 24 had other rows, all with two such keys.
+Both were [settled later](bug-keys-that-simplify-alike.md). Of 1,800 random queries with windows, 34 failed in PostgreSQL, and 24 had other rows, all with two such keys.
 
 A tester who had not written the code also found that a window with a `RANGE` offset doesn't see the NULL of a key that simplifies to a constant. By reading, `Windows.byValue` leaves an item with no columns as it is.
-No fix was tried: it finds the item in the frame's edges by equality, which can't tell a constant item from an equal offset. The case is in the same open script.
+No fix was tried: it finds the item in the frame's edges by equality, which can't tell a constant item from an equal offset. That reading missed half of the cause, and the case was fixed with those two.
 
 **Test.** Lines of `writes.sql`, `answers.sql` and `sessions.sql`, and `PostgresEvidenceTest.aPrimaryKeyThatIsNotTheIdentityDeterminesTheOtherColumnsWhileItLasts`. Each file, and that test, failed before. Both scripts pass.
 

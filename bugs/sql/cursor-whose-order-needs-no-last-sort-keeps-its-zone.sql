@@ -1,6 +1,6 @@
 -- Promise 6, and docs/clients.md: "Other results follow the new zone, as in PostgreSQL".
--- Computed.afterFirstRow (line 21) takes any outermost ORDER BY for a sort of the finished rows. PostgreSQL needs none if a window or a subquery
--- has that order, and computes each row at its fetch. The second row is 2024-03-04 there, and 2024-03-03 here. The last cursor is the control.
+-- Any outermost ORDER BY was taken for a sort of the finished rows. PostgreSQL needs none if a window or a subquery
+-- has that order, and computes each row at its fetch. The second row is 2024-03-04 there, and was 2024-03-03 here. The last cursor is the control.
 CREATE TABLE a.t (id int PRIMARY KEY, k int, ts timestamptz);
 INSERT INTO a.t VALUES (1, 1, '2024-03-02 22:30+00'), (2, 2, '2024-03-03 22:30+00');
 BEGIN;
