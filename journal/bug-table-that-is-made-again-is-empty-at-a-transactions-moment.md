@@ -7,6 +7,6 @@ and saw the same in probes with a PostgreSQL source that was made again, and wit
 
 **Fix.** A snapshot keeps the catalog that the gateway had when it asked for the moment. A table that had not its name there gives `40001`, as does a column whose name meant another. If nothing has been read yet, a later moment is taken.
 
-**Test.** `DdlAndMomentsSimulationTest`, and `wrong/table-that-is-made-again-is-empty-at-a-transactions-moment`, which passes. The tester's probes with PostgreSQL were not run again.
+**Test.** `DdlAndMomentsSimulationTest`, seen failing without the fix, and `wrong/table-that-is-made-again-is-empty-at-a-transactions-moment`, which passes. The tester's probes with PostgreSQL were not run again.
 
 **Cost.** A table that is merely new gives `40001` too, where PostgreSQL shows it empty: a gateway can't tell it from one that its transaction has read under an older id. An open transaction holds one more catalog.

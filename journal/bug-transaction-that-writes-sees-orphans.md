@@ -10,11 +10,11 @@ A moment that nobody has seen is taken again, up to three times. Otherwise it is
 
 **Rejected.** Comparing the table at a replica would scan all of it for a read by key, and can't allow for the transaction's writes. Checking only at the primary misses rows that come and go meanwhile.
 
-**Test.** `ReadsAtThePrimarySimulationTest`, and `wrong/transaction-that-writes-sees-orphans`, which passes.
+**Test.** `ReadsAtThePrimarySimulationTest`, seen failing without the fix, and `wrong/transaction-that-writes-sees-orphans`, which passes.
 
 **Cost.** Two more round trips for such a statement, and a read of the log if the source has moved. It needs the controller, and then a replica of the written source. It was not timed.
 
 ## A read of tables ignored `min_frontier`
 
 The same tester found, with `promise/min-frontier-is-ignored-by-a-read-of-a-table`, that a read at the primary answered from before a position that was yet to come. It now asks the primary for its head until that has come,
-unless the controller has told of it already. So it needs no controller. The test is `aTableWaitsForAFrontierThatIsYetToCome`. Such a read waits while its source is down, where it gave `57P03` after 10 s.
+unless the controller has told of it already. So it needs no controller. The test is `aTableWaitsForAFrontierThatIsYetToCome`, seen failing too. Such a read waits while its source is down, where it gave `57P03` after 10 s.

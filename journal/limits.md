@@ -45,3 +45,13 @@ recovery is why writers now get 50% while the view is over 10 s behind.
 
 One view that is simply too slow holds back every writer of its sources. That is the point, but it is also a way for one
 view to harm its neighbours, so `gateway.throttle=off` exists.
+
+## Two suspicions
+
+**`INSERT ... SELECT` is bounded by its query, and not by the disk.** On a plan of 4 GB, 2 million rows of `generate_series` gave `54000` at the query's 25 MB, and a table of 96 MB gave it at the primary's 25 MB,
+whichever source it went to. The same rows went in from a view, and in ten statements. The manual had the primary's limit, but not that either applies to an insert, nor that a set is computed whole. It says so now.
+Streaming such queries was not tried.
+
+**Rows of nearly 16 MiB can cost a busy source its primary.** One had got "was lost twice while it had this request". At a load of about 85 on 32 cores, 35 inserts and deletes of such a row all succeeded,
+beside 1,742 small ones, and the slowest took 3.4 s. But the source had at least three elections in those 65 s, and none in the 15 s before. Once the primary's loop had been held up for 407 ms. What held it was not found.
+Two such elections during one request would give that `57P03`, with nothing committed.
