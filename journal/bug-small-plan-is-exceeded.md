@@ -1,6 +1,6 @@
 # A small plan of memory was exceeded
 
-Script: `small-plan-is-exceeded`, which is still open.
+Script: `small-plan-is-exceeded`. The developer found it, by measuring.
 
 **How it showed.** No node had been tried under a cap equal to its plan. It still hasn't: the machine's control groups were not ours to change. The developer measured anonymous resident memory instead,
 while 18 nodes loaded 3 million rows of 170 bytes, filled a join of them and took updates. Planned for 4,000 MB, they took 6,311. A cap would have killed some.
@@ -20,5 +20,44 @@ MB, one run each, on 32 cores at a load of 45 to 120. The runs before the fix ha
 
 **Cost.** Full collections come sooner on those heaps. Their pauses were not timed. After the fix no loop was held up for 250 ms more than once in a run, and the two runs had one election beyond the first of each group.
 
-**Open.** The plan of 4,000 MB is still exceeded by a fifth. Thirteen of its heaps are at the floor of 128 MB, which is not taken from the others, so the plan itself adds up to about 4,700.
-And a node that spills takes 200 to 300 MB beside its planned heap, where 80 are planned. Stores on G1 took 417 to 515 MB for a heap of 218. What those megabytes are was not looked into, and the plan was not changed.
+## Where the rest went
+
+The plan of 4,000 MB was still exceeded by a fifth. The JVM's tracking of native memory and each process's mappings, at the end of one run that peaked at 4,935 MB:
+
+| node | planned heap | heap that it held | all else | live after a full collection, in a later run |
+| --- | --- | --- | --- | --- |
+| a source's voter | 128 | 316 | 76 | 70 to 117 |
+| a replica | 128 | 270 | 80 | 62 to 121 |
+| a store's voter | 128 | 309 | 77 | 49 to 129 |
+| a worker | 707 | 316 | 87 | |
+| an idle capture node | 128 | 34 | 51 | |
+
+The wrong guess was RocksDB. What is outside the heaps is about the 80 MB that are planned, and what is live fits the plan.
+
+**Causes.**
+
+- The serial collector gives nothing back until 70% of a heap is free. A node kept the most that it had ever held.
+- `HeapWatch` let a heap stay at up to twice what was live, for good once the load had ended.
+- Heaps that were raised to the floor of 128 MB took that from nobody.
+- By reading: an agent's heaps added up to 80% of the memory, however many JVMs had to fit in the rest.
+
+**Fix.** A serial heap shrinks after each full collection, except a controller's. One that is past its plan, and quick to collect, is collected within 10 s. The workers give up what the floors add, down to 384 MB each.
+Controllers, and capture nodes beside built-in sources, count as 32 MB. An agent counts its JVMs as `up` does.
+
+One run each, on 32 cores at a load of about 100. Shared classes, which the launcher makes in the background, save about 15 MB a node.
+
+| | shared classes | the peak of all nodes, MB |
+| --- | --- | --- |
+| before | no | 4,935 |
+| with shrinking heaps and the new plan | no | 3,745 |
+| the script, with the whole fix | not noted | 3,183 |
+
+**Rejected.** Taking the floors from every role would leave a gateway 128 MB, and halve what a query may hold.
+
+**Tests.** `MemoryPlanTest` and `HeapWatchTest.whatALoadLeavesBeyondThePlanIsCollectedOnce`, seen failing without the fix. Only the script shows the shrinking.
+
+**Cost.** Where floors apply, workers have less and spill sooner: 415 MB in place of 707 in this plan. The load and the fill took 193 s, against 163 s before, on a machine too busy for that to mean much.
+A full collection of such a heap took 40 to 200 ms.
+
+**What it is not.** The plan is no cap. One node still took up to 490 MB for a few seconds, and each may use its 512 MB of room for a big request. Nodes whose floors alone pass the memory can't fit:
+the 28 of a default cluster need about 5.5 GB. No node has been run under a control group's limit.

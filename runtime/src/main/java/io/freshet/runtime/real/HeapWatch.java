@@ -14,10 +14,19 @@ final class HeapWatch implements Runnable {
     private static final Duration PERIOD = Duration.ofMillis(200);
     private static final String SERIAL_COLLECTOR = "MarkSweepCompact";
 
+    /** The last garbage of a load would stay for good, so a heap that is quick to collect waits no longer than 10 s. */
+    private static final int PATIENT_PERIODS = 50;
+
+    private static final long QUICK_LIVE_BYTES = 160 << 20;
+
+    /** More than the young generation holds, so that an idle node is left alone. */
+    private static final long WORTHWHILE_BYTES = 32 << 20;
+
     private final long plannedBytes;
     private final LongSupplier usedBytes;
     private final Runnable collect;
     private long liveBytes;
+    private long periods;
 
     HeapWatch(long plannedBytes, LongSupplier usedBytes, Runnable collect) {
         this.plannedBytes = plannedBytes;
@@ -40,7 +49,10 @@ final class HeapWatch implements Runnable {
     public void run() {
         long used = usedBytes.getAsLong();
         liveBytes = Math.min(liveBytes, used);
-        if (used > Math.max(plannedBytes, 2 * liveBytes)) {
+        boolean isOverdue =
+                ++periods > PATIENT_PERIODS && liveBytes < QUICK_LIVE_BYTES && used - liveBytes > WORTHWHILE_BYTES;
+        if (used > plannedBytes && (used > 2 * liveBytes || isOverdue)) {
+            periods = 0;
             collect.run();
             liveBytes = usedBytes.getAsLong();
         }

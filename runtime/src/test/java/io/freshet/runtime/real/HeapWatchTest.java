@@ -40,4 +40,21 @@ class HeapWatchTest {
         litter(100);
         assertThat(collectedAt).containsExactly(201L, 101L);
     }
+
+    @Test
+    void whatALoadLeavesBeyondThePlanIsCollectedOnce() {
+        HeapWatch small = new HeapWatch(128 << 20, () -> live + garbage, () -> {
+            collectedAt.add((live + garbage) >> 20);
+            garbage = 0;
+        });
+        live = 130 << 20;
+        small.run();
+        for (long left : List.of(100L, 20L)) {
+            garbage = left << 20;
+            for (int period = 0; period < 300; period++) {
+                small.run();
+            }
+        }
+        assertThat(collectedAt).containsExactly(130L, 230L);
+    }
 }
