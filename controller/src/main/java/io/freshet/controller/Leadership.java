@@ -264,7 +264,8 @@ final class Leadership {
         List<ViewDef> created = changes.stream()
                 .<ViewDef>mapMulti((change, views) -> {
                     if (change instanceof CatalogChange.CreateView(ViewDef view)) {
-                        views.accept(view);
+                        // Its sources are not the change's, if a view that it reads was replaced since it was bound.
+                        state.catalog().view(view.id()).ifPresent(views);
                     } else if (change instanceof CatalogChange.ReplaceView) {
                         state.catalog().replacements().drafts().forEach(views);
                     }

@@ -1,0 +1,15 @@
+# A view started from the sources that it was bound to
+
+Scripts: `crash/replacing-a-view-and-creating-its-dependent-kills-the-workers` and `wrong/view-whose-input-is-replaced-before-its-commit-stays-empty`.
+A tester who had not written the code found both, and their cause.
+
+**How it showed.** A view was created over one that got other sources before the `COMMIT`, in the same transaction or by another client. With fewer sources, every worker that was given it stopped, again and again, and all views stalled.
+With more, it had a frontier that lacked them. Over a definition that had come to use `now()` it was empty, and said that it was fresh.
+
+**Cause.** The catalog binds a new view again to the definitions that have the names. The leader took its first moment from the sources in the client's request, and a run keeps the sources of its first moment.
+
+**Fix.** `Leadership.whenUsable` takes the view from the catalog.
+
+**Test.** `BirthSimulationTest`, with fewer, more and other sources, and with `now()`. It was seen failing without the fix.
+
+**Cost.** None.
