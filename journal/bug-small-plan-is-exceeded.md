@@ -1,6 +1,6 @@
 # A small plan of memory was exceeded
 
-Script: `small-plan-is-exceeded`. The developer found it, by measuring.
+Scripts: `small-plan-is-exceeded`, and one that is open: `plan-below-the-smallest-heaps-is-exceeded`. The developer found it, by measuring.
 
 **How it showed.** No node had been tried under a cap equal to its plan. It still hasn't: the machine's control groups were not ours to change. The developer measured anonymous resident memory instead,
 while 18 nodes loaded 3 million rows of 170 bytes, filled a join of them and took updates. Planned for 4,000 MB, they took 6,311. A cap would have killed some.
@@ -60,4 +60,4 @@ One run each, on 32 cores at a load of about 100. Shared classes, which the laun
 A full collection of such a heap took 40 to 200 ms.
 
 **What it is not.** The plan is no cap. One node still took up to 490 MB for a few seconds, and each may use its 512 MB of room for a big request. Nodes whose floors alone pass the memory can't fit:
-the 28 of a default cluster need about 5.5 GB. No node has been run under a control group's limit.
+the 28 of a default cluster need about 6.2 GB by the plan. That stays open: what is live under load already fills 128 MB, and refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.
