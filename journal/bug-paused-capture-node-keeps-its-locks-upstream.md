@@ -7,6 +7,8 @@
 **Fix.** Copying sessions carry a `CopyMark`, and a new leader ends those of earlier ones on every server. For when no node can take over, the server ends a copying session that is silent for 60 s.
 That limit starts only with the copy, since clearing a big table without a key may take longer before it.
 
+**A bug of the fix.** A tester who had not written it revoked `pg_stat_activity` from the source's role, and the source never started (`source-needs-pg-stat-activity-since-copy-marks`). A refusal is now logged, and the 60 s apply.
+
 **Test.** `CopyMarkTest` covers which sessions end, and the script the rest: both statements took 0.01 s. With all three nodes paused they took 59.5 s, in one run of a changed script.
 
 **Cost.** Two statements for each copying session, and one for each server at a change of leader. A copy whose log takes nothing for 60 s starts again.

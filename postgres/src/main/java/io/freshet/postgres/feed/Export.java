@@ -118,7 +118,7 @@ final class Export implements AutoCloseable {
     private void enter() throws SQLException {
         Session session = sessions.open(server, Duration.ZERO);
         copying.add(session);
-        session.execute(Publication.BEGIN + "; SET TRANSACTION SNAPSHOT " + Session.literal(start.snapshot()));
         bench.mark().putOn(session);
+        session.execute(Publication.BEGIN + "; SET TRANSACTION SNAPSHOT " + Session.literal(start.snapshot()));
     }
 }

@@ -25,6 +25,23 @@ class CopyMarkTest {
         }
     }
 
+    @Test
+    void aRoleThatMayNotUseMarksGoesOnWithout() throws SQLException {
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    REVOKE SELECT ON pg_stat_activity FROM PUBLIC;
+                    REVOKE EXECUTE ON FUNCTION pg_try_advisory_lock_shared(int, int) FROM PUBLIC; SET ROLE pg_checkpoint""");
+            CopyMark mark = new CopyMark(3, 1);
+
+            mark.putOn(session);
+            mark.endOthers(session);
+
+            assertThat(session.all(
+                            "SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()", _ -> true))
+                    .isEmpty();
+        }
+    }
+
     private static Session markedWith(CopyMark mark) throws SQLException {
         Session session = new Session(PostgresServer.shared().connect(), _ -> {});
         mark.putOn(session);
