@@ -8,7 +8,10 @@ And a query string or pipeline that read twice, or much, before its write failed
 **Fix.** Under `READ COMMITTED`, a read that finds an earlier answer changed gives that source's part up, and reads alone from then on. The `40001` comes if the transaction then writes there, or its DDL needs that source.
 `Rerun` now looks for a write among the statements that have arrived.
 
-**Test.** Four cases of `RerunsTest`, seen failing without the fix. Both scripts pass.
+A tester who had not written that fix showed a third case (`query-string-that-joins-two-sources-first-conflicts`). A join of two sources is read at replicas, where nothing can insist, so every try was too old by its write.
+A transaction that is run again now reads the source that it last set out to write to at its primary.
+
+**Test.** Five cases of `RerunsTest`, seen failing without the fixes. The scripts pass.
 
 **Cost.** Two reads of a plain block can now see different states, as the manual says and as in PostgreSQL. They used to agree or fail.
 

@@ -34,6 +34,9 @@ public interface Transaction {
      */
     void insist(Duration patience);
 
+    /** Has it wait for others that insist before it starts to. One that holds anything elsewhere could then wait in a circle. */
+    void takeTurns(boolean takes);
+
     /** Stops waiting for a commit, unless it has been answered. Within two seconds it gets its answer after all, or this error, or 40003. */
     void cancel(SqlError reason);
 

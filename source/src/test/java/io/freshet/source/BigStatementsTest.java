@@ -277,6 +277,7 @@ class BigStatementsTest {
         Transaction second = source.writer.begin();
         first.insist(ofSeconds(1));
         second.insist(ofSeconds(1));
+        second.takeTurns(true);
         source.execute(first, bump);
         source.client.schedule(ofMillis(300), () -> first.commit(List.of(), _ -> {}));
 

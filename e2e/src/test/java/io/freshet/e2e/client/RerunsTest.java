@@ -27,6 +27,7 @@ class RerunsTest {
         client = Client.simple(1);
         client.run(
                 "CREATE TABLE IF NOT EXISTS orders.contested (id int PRIMARY KEY, n bigint)",
+                "CREATE TABLE IF NOT EXISTS shipments.contestants (id int PRIMARY KEY)",
                 "TRUNCATE orders.contested",
                 "INSERT INTO orders.contested SELECT n, 0 FROM generate_series(1, 1000) n",
                 "SET statement_timeout = '30s'");
@@ -43,6 +44,8 @@ class RerunsTest {
                 "BEGIN; " + BUMP + " RETURNING n; COMMIT",
                 "BEGIN ISOLATION LEVEL SERIALIZABLE; " + READ + "; " + NAP + "; " + READ + "; " + BUMP + "; COMMIT",
                 LONG_READ + "; " + NAP + "; " + BUMP,
+                "SELECT n FROM orders.contested c JOIN shipments.contestants USING (id) WHERE c.id = 1; " + NAP + "; "
+                        + BUMP,
                 "PREPARE p AS " + BUMP + " RETURNING n; EXECUTE p; DEALLOCATE p; SELECT pg_sleep(0.02)",
                 "UPDATE orders.contested SET n = 1 WHERE id = 2; COMMIT; " + BUMP
                         + " RETURNING n; SELECT pg_sleep(0.02)",

@@ -89,7 +89,7 @@ final class InputReader {
                 && (scope.writable() || scope.snapshot() == null)) {
             return sources.getFirst();
         }
-        return sources.stream().filter(scope::writesTo).findFirst().orElse(null);
+        return sources.stream().filter(scope::willWriteTo).findFirst().orElse(null);
     }
 
     /** @param enough how many rows of any one input will do */
@@ -104,7 +104,9 @@ final class InputReader {
             boolean isOneView = reads == 1
                     && views.size() == 1
                     && (primary == null
-                            || sources.stream().allMatch(each -> each.equals(primary) || each.equals(Frontier.TIME)));
+                            || (scope.writesTo(primary)
+                                    && sources.stream()
+                                            .allMatch(each -> each.equals(primary) || each.equals(Frontier.TIME))));
             if (reads == 0 || (isOneView && shared == null)) {
                 return openAll(fromPrimary, null);
             }

@@ -27,6 +27,11 @@ public interface ReadScope {
     /** Whether it is writing to this source, whose tables must then show its changes. */
     boolean writesTo(String source);
 
+    /** Whether it is expected to. What its replicas answer may then be too old by the time of the write. */
+    default boolean willWriteTo(String source) {
+        return writesTo(source);
+    }
+
     /** Reads at the source's primary, as part of the transaction, and gives the rows of each read, which the job holds. */
     CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads);
 }

@@ -284,11 +284,13 @@ public final class SourceWork {
     }
 
     private io.freshet.source.Transaction transaction(String source) {
-        return open.computeIfAbsent(source, name -> {
+        io.freshet.source.Transaction part = open.computeIfAbsent(source, name -> {
             io.freshet.source.Transaction begun = cluster.writer(name).begin();
             begun.insist(patience);
             return begun;
         });
+        part.takeTurns(open.size() == 1);
+        return part;
     }
 
     private static CompletableFuture<TransactionResult> call(

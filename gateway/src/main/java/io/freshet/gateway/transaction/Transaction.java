@@ -51,6 +51,11 @@ public final class Transaction implements ReadScope {
     private boolean queried;
     private boolean pipelined;
     private boolean wroteExistingTable;
+
+    /** The source that it last set out to write to, or that its earlier try did. */
+    @Nullable
+    String aim;
+
     private @Nullable TransactionId id;
     private Standing standing = ABORTED;
     private @Nullable Snapshot snapshot;
@@ -179,6 +184,7 @@ public final class Transaction implements ReadScope {
 
     /** Has the primary vouch for what was read of a source at its replicas. Call it before writing to that source. */
     public CompletableFuture<Done> checkEarlierReads(Job job, String source) {
+        aim = source;
         return readOnly || !sources.wouldTurnTo(source) ? Futures.done() : sources.checkReplicaReads(job, source);
     }
 
@@ -252,6 +258,11 @@ public final class Transaction implements ReadScope {
     @Override
     public boolean writesTo(String source) {
         return source.equals(sources.target());
+    }
+
+    @Override
+    public boolean willWriteTo(String source) {
+        return sources.target() == null ? !readOnly && source.equals(aim) : writesTo(source);
     }
 
     @Override

@@ -44,6 +44,7 @@ public final class Transactions {
     private @Nullable Transaction current;
     private boolean failed;
     private int reruns;
+    private @Nullable String lastAim;
 
     /** The modes of a block that has failed and lost its work. */
     private @Nullable TransactionModes lostModes;
@@ -202,6 +203,7 @@ public final class Transactions {
     /** From its third try a transaction goes first. The patience doubles, since its query may take long between two calls. */
     private void insistIfDue() {
         if (current != null) {
+            current.aim = reruns == 0 ? null : lastAim;
             current.sources()
                     .insist(
                             reruns < POLITE_TRIES
@@ -272,6 +274,7 @@ public final class Transactions {
         failed = false;
         lostModes = null;
         if (current != null) {
+            lastAim = current.aim;
             current.close();
             current = null;
         }

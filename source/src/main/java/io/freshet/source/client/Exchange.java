@@ -58,7 +58,8 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
                 encoded,
                 then,
                 commits() ? transaction.id() : null,
-                transaction.patienceNanos());
+                transaction.patienceNanos(),
+                transaction.takesTurns());
     }
 
     @Override

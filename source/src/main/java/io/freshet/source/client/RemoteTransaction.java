@@ -57,6 +57,7 @@ final class RemoteTransaction implements Transaction {
     private int reruns;
     private int rerunsFromDisk;
     private long patienceNanos;
+    private boolean takesTurns;
     private boolean hasWrites;
     private boolean committed;
     private boolean abandoned;
@@ -94,6 +95,15 @@ final class RemoteTransaction implements Transaction {
     @Override
     public void insist(Duration patience) {
         patienceNanos = patience.toNanos();
+    }
+
+    boolean takesTurns() {
+        return takesTurns;
+    }
+
+    @Override
+    public void takeTurns(boolean takes) {
+        takesTurns = takes;
     }
 
     @Override

@@ -43,9 +43,9 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return run.patienceNanos() > 0;
     }
 
-    /** Whether it insists, and has no workspace yet that another could be waiting for. */
+    /** Whether it insists, and holds nothing yet that another could be waiting for. */
     boolean startsInsisting() {
-        return insists() && run.firstStep() == 0;
+        return insists() && run.takesTurns() && run.firstStep() == 0;
     }
 
     boolean uses(long table) {

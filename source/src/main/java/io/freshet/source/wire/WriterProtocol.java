@@ -38,6 +38,7 @@ public final class WriterProtocol {
      *
      * @param known the id that the client knows the transaction by, if this commits it and the client has asked for one
      * @param patienceNanos how long other commits wait for the workspace that is kept, or 0 if they spoil it
+     * @param takesTurns whether it waits for others that insist before it starts to
      */
     @Tag(1)
     public record Run(
@@ -47,7 +48,8 @@ public final class WriterProtocol {
             List<Step> steps,
             Then then,
             @Nullable TransactionId known,
-            long patienceNanos)
+            long patienceNanos,
+            boolean takesTurns)
             implements Request {
         public long id() {
             return stamp.id();
