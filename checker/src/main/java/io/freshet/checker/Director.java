@@ -11,6 +11,7 @@ import io.freshet.checker.measure.Meter;
 import io.freshet.checker.measure.Waits;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** Plays one fault at a time on a whole cluster, and measures from the blow until the cluster is whole again. */
@@ -36,7 +37,14 @@ final class Director implements Programme.Player {
         Meter meter = context.meter();
         meter.takeReasons();
         Waits waits = meter.open();
-        Fault.Aftermath aftermath = Faults.named(name).play(new Stage(setting, status, context, random));
+        // The waits are open, so whatever an election costs the clients counts against this fault's limits.
+        Optional<Status> led = inspector.awaitLeaders(status);
+        if (led.isEmpty()) {
+            meter.close(waits);
+            verdict.tally().leaveOut(name);
+            return false;
+        }
+        Fault.Aftermath aftermath = Faults.named(name).play(new Stage(setting, led.get(), context, random));
         Recovery recovery = Recovery.await(
                 aftermath,
                 waits,

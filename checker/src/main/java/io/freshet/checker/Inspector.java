@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Says whether a cluster is whole: every node is ready, and every view has its standby. */
+/** Says whether a cluster is whole: every node is ready, every group has a leader, and every view has its standby. */
 record Inspector(Cluster cluster, Verdict verdict) {
     boolean awaitWhole() throws IOException {
         long deadline = System.nanoTime() + Audit.PATIENCE.toNanos();
@@ -29,6 +29,24 @@ record Inspector(Cluster cluster, Verdict verdict) {
         return verdict.check(Promise.RECOVERS, last.isEmpty(), () -> "the cluster is not whole: " + last.orElseThrow());
     }
 
+    /**
+     * This status or a later one in which every group has a leader, so that a fault can choose its victim. A group that
+     * stays without one breaks a promise, and then there is none.
+     */
+    Optional<Status> awaitLeaders(Status first) throws IOException {
+        long deadline = System.nanoTime() + Audit.PATIENCE.toNanos();
+        Status status = first;
+        while (!status.leaderless().isEmpty() && System.nanoTime() < deadline) {
+            verdict.announce("  before the blow, the status names no leader of " + status.leaderless());
+            Pause.millis(500);
+            status = cluster.status();
+        }
+        List<String> leaderless = status.leaderless();
+        return verdict.check(Promise.RECOVERS, leaderless.isEmpty(), () -> leaderless + " found no leader")
+                ? Optional.of(status)
+                : Optional.empty();
+    }
+
     /** Something that the cluster lacks. A node here that has died is reported, and started again. */
     Optional<String> missing(Status status) throws IOException {
         for (Node node : status.nodes()) {
@@ -39,9 +57,11 @@ record Inspector(Cluster cluster, Verdict verdict) {
             }
         }
         List<Node> unready = status.nodes(node -> !node.ready());
-        return unready.isEmpty()
-                ? unsettledView()
-                : Optional.of(unready.getFirst().name() + " is not ready");
+        if (!unready.isEmpty()) {
+            return Optional.of(unready.getFirst().name() + " is not ready");
+        }
+        List<String> leaderless = status.leaderless();
+        return leaderless.isEmpty() ? unsettledView() : Optional.of(leaderless.getFirst() + " has no leader");
     }
 
     private Optional<String> unsettledView() throws IOException {

@@ -19,6 +19,7 @@ import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -46,9 +47,16 @@ record PostgresAudit(Context context, PostgresCrowd crowd, Stage.Setting setting
         verdict.announce("FAULT " + name);
         meter.takeReasons();
         Waits waits = meter.open();
-        Fault.Aftermath aftermath = faults.play(name, new Stage(setting, status, context, random));
-        Recovery recovery = Recovery.await(
-                aftermath, waits, context, new Inspector(setting.cluster(), verdict), this::awaitCurrent);
+        Inspector inspector = new Inspector(setting.cluster(), verdict);
+        // The waits are open, so whatever an election costs the clients counts against this fault's limits.
+        Optional<Status> led = inspector.awaitLeaders(status);
+        if (led.isEmpty()) {
+            meter.close(waits);
+            verdict.tally().leaveOut(name);
+            return false;
+        }
+        Fault.Aftermath aftermath = faults.play(name, new Stage(setting, led.get(), context, random));
+        Recovery recovery = Recovery.await(aftermath, waits, context, inspector, this::awaitCurrent);
         recovery.checkTimes(verdict);
         recovery.reasons().forEach((route, given) -> verdict.note(route + " said " + given));
         context.judge().catchUp();

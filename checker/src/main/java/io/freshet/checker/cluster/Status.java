@@ -6,6 +6,8 @@ import java.util.function.Predicate;
 
 /** The output of {@code freshet status --json}. */
 public record Status(JsonNode json, List<Node> nodes) {
+    private static final List<String> VOTERS = List.of("source", "store", "controller");
+
     /** Finds the nodes' processes at once, while the pids are still theirs. */
     Status(JsonNode json) {
         this(json, json.path("nodes").valueStream().map(Node::of).toList());
@@ -13,6 +15,16 @@ public record Status(JsonNode json, List<Node> nodes) {
 
     public List<Node> nodes(Predicate<Node> test) {
         return nodes().stream().filter(test).toList();
+    }
+
+    /** The groups of voters that show no leader, as in an election, or when the leader was too slow to answer. */
+    public List<String> leaderless() {
+        List<String> led = nodes(Node::leader).stream().map(Node::group).toList();
+        return nodes(node -> VOTERS.contains(node.role())).stream()
+                .map(Node::group)
+                .distinct()
+                .filter(group -> !led.contains(group))
+                .toList();
     }
 
     /** The names of the capture nodes that say that they decode a source. */
