@@ -35,8 +35,10 @@ The same tester showed that (`restore-misses-a-rewind-whose-log-is-recycled`).
 
 **Cause.** A log that could not be read counted as one that matched. The catalog is then just as after a real renaming, but for transaction ids, which a server that is taken back uses again.
 
-**Fix.** The right answer can't be known, and to go by names would bring the first bug back for any backup that is a few checkpoints old. So the narrowest case that can be wrong fails. `Renamings` finds the columns whose number has another name,
-or that have a label whose oid has. They get new identities, and the views that need them are marked (`Reference.lost`), so that they never fall back on the name, even after another backup.
+**Fix.** The right answer can't be known, and to go by names would bring the first bug back for any backup that is a few checkpoints old. So the narrowest case that can be wrong fails. `Renamings` finds the columns and labels whose number or oid has another name. They get new identities, and the views that need them are marked (`Reference.lost`), so that they never fall back on the name, even after another backup.
+
+**A bug of the first fix.** It marked only columns. A tester who had not written it showed that a view with the label only in a cast went by the name, and that a dependent view kept the failed one from being replaced
+(`restore-after-a-renamed-label-cannot-be-mended`). Both kinds of view are now marked too. The tester's script replaced only the lower view, so its copy here also replaces the dependent.
 
 **Test.** `aColumnThatMayBeAnotherFailsItsViewsUntilTheyAreReplaced` and `soDoesALabelThatMayBeAnother`, seen failing with the marks taken out. The script passes: both views give `55000`.
 

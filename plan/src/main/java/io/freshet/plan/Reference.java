@@ -28,7 +28,12 @@ public record Reference(
      * @param id its {@link TableDef#columnId}; a view's columns go by their names
      * @param needed whether the query's answer depends on it
      */
-    public record Column(String name, long id, SqlType type, boolean needed) {}
+    public record Column(String name, long id, SqlType type, boolean needed) {
+        private boolean hasAny(Set<Long> identities) {
+            return identities.contains(id)
+                    || ColumnDef.labelIds(List.of(type)).stream().anyMatch(identities::contains);
+        }
+    }
 
     /** To anything but a followed table. */
     public Reference(String schema, String name, long relation, List<Column> columns) {
@@ -39,10 +44,10 @@ public record Reference(
         return new Reference(schema, name, otherRelation, otherColumns, sqlName, lost);
     }
 
-    /** Lost, if it needs a table or column with one of these identities. */
+    /** Lost, if it needs a table, column or label with one of these identities. */
     public Reference without(Set<Long> identities) {
         return identities.contains(relation)
-                        || columns.stream().anyMatch(column -> column.needed() && identities.contains(column.id()))
+                        || columns.stream().anyMatch(column -> column.needed() && column.hasAny(identities))
                 ? new Reference(schema, name, relation, columns, sqlName, true)
                 : this;
     }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the columns whose number now has another name, or that have a label whose oid has. They have been renamed, unless the
+ * Finds the columns and labels whose number or oid now has another name. They have been renamed, unless the
  * database has been taken back or made again, and the number has passed to another. Its catalog looks the same either way.
  */
 record Renamings(SourceDef source, TableDef known, Layout.Table now) {
@@ -41,25 +41,27 @@ record Renamings(SourceDef source, TableDef known, Layout.Table now) {
     private Stream<Long> find(long salt, IntUnaryOperator placeOfNumber) {
         return now.columns().stream().flatMap(column -> {
             int place = placeOfNumber.applyAsInt(column.number());
-            return place >= 0 && differs(known.columns().get(place), column, salt)
-                    ? Stream.of(known.columnId(place))
-                    : Stream.empty();
+            if (place < 0) {
+                return Stream.empty();
+            }
+            ColumnDef was = known.columns().get(place);
+            return Stream.concat(
+                    Stream.of(known.columnId(place)).filter(_ -> !was.name().equals(column.name())),
+                    relabelled(was.type(), column.type(), salt));
         });
     }
 
-    private boolean differs(ColumnDef was, Layout.Column column, long salt) {
-        return !was.name().equals(column.name()) || isRelabelled(was.type(), column.type(), salt);
-    }
-
-    private boolean isRelabelled(SqlType was, SqlType type, long salt) {
-        return was.scalar().detail() instanceof Enumeration ours
-                && type.scalar().detail() instanceof Enumeration theirs
-                && IntStream.range(0, theirs.ids().size()).anyMatch(i -> {
-                    int place = ours.ids()
-                            .indexOf(
-                                    Schema.identityOf(source, salt, theirs.ids().get(i)));
-                    return place >= 0
-                            && !ours.labels().get(place).equals(theirs.labels().get(i));
-                });
+    private Stream<Long> relabelled(SqlType was, SqlType type, long salt) {
+        if (!(was.scalar().detail() instanceof Enumeration ours
+                && type.scalar().detail() instanceof Enumeration theirs)) {
+            return Stream.empty();
+        }
+        return IntStream.range(0, theirs.ids().size()).boxed().flatMap(i -> {
+            long id = Schema.identityOf(source, salt, theirs.ids().get(i));
+            int place = ours.ids().indexOf(id);
+            return Stream.of(id)
+                    .filter(_ -> place >= 0
+                            && !ours.labels().get(place).equals(theirs.labels().get(i)));
+        });
     }
 }

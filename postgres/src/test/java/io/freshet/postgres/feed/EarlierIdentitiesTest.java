@@ -214,9 +214,14 @@ class EarlierIdentitiesTest {
     void soDoesALabelThatMayBeAnother(String second, String third, String read) {
         restore(labelled("paid", "refunded"));
         run("CREATE MATERIALIZED VIEW v AS SELECT 1 AS one FROM s.t WHERE status = 'refunded'");
+        run("CREATE MATERIALIZED VIEW casts AS SELECT 'refunded'::status AS said FROM s.t");
+        run("CREATE MATERIALIZED VIEW whole AS TABLE s.t");
+        run("CREATE MATERIALIZED VIEW above AS SELECT 1 AS one FROM whole WHERE status = 'refunded'");
 
         restore(Past.UNKNOWN, labelled("paid", second, third));
-        assertThat(readBy("v")).isEqualTo(read);
+        assertThat(Stream.of("v", "casts", "whole").map(this::readBy)).containsOnly(read);
+        run("CREATE OR REPLACE MATERIALIZED VIEW whole AS TABLE s.t");
+        assertThat(catalog.view("above").orElseThrow().failure() != null).isEqualTo(read.equals("fails"));
     }
 
     @Test

@@ -64,7 +64,7 @@ public final class Replanner {
      * The new definitions of those of a source's views that need one.
      *
      * @param catalog has the new tables, and still the old views
-     * @param lost the identities of tables and columns that can't be told from others. Their views fail until they are replaced.
+     * @param lost the identities of tables, columns and labels that can't be told from others. Their views fail until they are replaced.
      */
     public static List<CatalogChange.Replanned> replan(
             Catalog catalog, String source, Set<Long> lost, LongSupplier newIds) {
@@ -74,7 +74,11 @@ public final class Replanner {
                 && (view.failure() != null
                         || tables.isStale(view.plan())
                         || tables.hasOtherConventions(view)
-                        || enums.hasChangedCast(view));
+                        || enums.hasChangedCast(view)
+                        || (!lost.isEmpty()
+                                && view.meanings().stream()
+                                        .anyMatch(
+                                                written -> written.without(lost).lost() != null)));
         Replanner replanner = new Replanner(catalog, isStale, FOR_POSTGRES, _ -> {}, newIds);
         replanner.lost = lost;
         return replanner.changesTo(catalog.views());
