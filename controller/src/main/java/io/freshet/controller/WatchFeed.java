@@ -6,6 +6,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.runtime.net.Link;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Executor;
 
 /** One gateway's stream: the catalog, as fast as its link takes it, and then each event in turn. */
 final class WatchFeed {
@@ -17,10 +18,14 @@ final class WatchFeed {
     private final Link<Watch.Event> link;
     private final CatalogPieces pieces;
     private final Deque<Watch.Event> waiting = new ArrayDeque<>();
+    private final Executor turns;
     private int stalledPulses;
+    private boolean awaitsTurn;
 
-    WatchFeed(Link<Watch.Event> link, Catalog catalog) {
+    /** Each piece of the catalog but the first waits for one of the {@code turns}, since a fast link would take them all at once. */
+    WatchFeed(Link<Watch.Event> link, Catalog catalog, Executor turns) {
         this.link = link;
+        this.turns = turns;
         this.pieces = new CatalogPieces(catalog);
         waiting.add(new Watch.RestOfCatalog(pieces.rest()));
     }
@@ -34,7 +39,7 @@ final class WatchFeed {
             waiting.removeIf(event.getClass()::isInstance);
         }
         waiting.add(event);
-        stalledPulses += event instanceof Watch.Pulse ? 1 : 0;
+        stalledPulses += event instanceof Watch.Pulse && !awaitsTurn ? 1 : 0;
         pump();
         if (stalledPulses > MOST_STALLED_PULSES || waiting.size() > MOST_WAITING) {
             link.close();
@@ -42,9 +47,16 @@ final class WatchFeed {
     }
 
     void pump() {
-        while (link.isWritable() && !waiting.isEmpty()) {
+        while (!awaitsTurn && link.isWritable() && !waiting.isEmpty()) {
             stalledPulses = 0;
             link.send(pieces.hasNext() ? new Watch.Definitions(pieces.next()) : waiting.remove());
+            if (pieces.hasNext()) {
+                awaitsTurn = true;
+                turns.execute(() -> {
+                    awaitsTurn = false;
+                    pump();
+                });
+            }
         }
     }
 }

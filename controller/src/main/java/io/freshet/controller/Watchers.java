@@ -10,8 +10,10 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,16 +28,22 @@ import org.jspecify.annotations.Nullable;
 final class Watchers {
     private static final Duration PULSE = Duration.ofMillis(100);
 
+    /** Between two pieces of any catalogs the loop attends to its peers, or a new leader would lose them to its own watchers. */
+    private static final Duration BETWEEN_PIECES = Duration.ofMillis(1);
+
+    private final Env env;
     private final ControllerState state;
     private final MomentFinder finder;
     private final LongSupplier tickMicros;
     private final Set<WatchFeed> feeds = new LinkedHashSet<>();
+    private final Deque<Runnable> turns = new ArrayDeque<>();
     private final Timer ticker;
     private final CatalogSpread spread;
     private final Setbacks setbacks = new Setbacks();
     private Watch.Groups described = new Watch.Groups(List.of());
 
     Watchers(Env env, ControllerState state, MomentFinder finder, LongSupplier tickMicros) {
+        this.env = env;
         this.state = state;
         this.spread = new CatalogSpread(env);
         this.finder = finder;
@@ -58,7 +66,7 @@ final class Watchers {
                     return;
                 }
                 spread.seen(link, 0);
-                feed = new WatchFeed(link, state.catalog());
+                feed = new WatchFeed(link, state.catalog(), Watchers.this::awaitTurn);
                 feeds.add(feed);
                 List.of(new Watch.Members(state.membership()), described, pulse())
                         .forEach(feed::send);
@@ -101,6 +109,24 @@ final class Watchers {
 
     void close() {
         ticker.cancel();
+        turns.clear();
+    }
+
+    private void awaitTurn(Runnable turn) {
+        turns.add(turn);
+        if (turns.size() == 1) {
+            env.schedule(BETWEEN_PIECES, this::giveTurn);
+        }
+    }
+
+    private void giveTurn() {
+        Runnable next = turns.poll();
+        if (!turns.isEmpty()) {
+            env.schedule(BETWEEN_PIECES, this::giveTurn);
+        }
+        if (next != null) {
+            next.run();
+        }
     }
 
     /** A view is placed once there is a moment of its sources, which during a first snapshot takes a while. */

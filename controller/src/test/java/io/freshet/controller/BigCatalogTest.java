@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.controller.protocol.Watch;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Link;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,23 @@ class BigCatalogTest {
     }
 
     @Test
+    void aLinkThatTakesEverythingGetsOnePieceInEachTurn() {
+        List<Watch.Event> sent = new ArrayList<>();
+        Deque<Runnable> turns = new ArrayDeque<>();
+        WatchFeed feed =
+                new WatchFeed(new FastLink(sent), Catalog.empty(List.of("a")).apply(changes), turns::add);
+
+        feed.pump();
+        for (int pieces = 1; pieces < 5; pieces++) {
+            feed.pump();
+            assertThat(sent.size()).isEqualTo(pieces);
+            turns.remove().run();
+        }
+        assertThat(turns).isEmpty();
+        assertThat(sent.getLast()).isInstanceOf(Watch.RestOfCatalog.class);
+    }
+
+    @Test
     void itReachesAGatewayOverASlowLinkAndChangesFollowIt() {
         Simulation sim = new Simulation(1, SimClusters.of(List.of("a"), 1, 1, 1));
         sim.config().names(Role.CONTROLLER).forEach(voter -> sim.node(voter).start(ControllerNode::start));
@@ -66,5 +87,33 @@ class BigCatalogTest {
         sim.runFor(ofSeconds(3));
 
         assertThat(sizes).containsExactly(10, 9);
+    }
+
+    private record FastLink(List<Watch.Event> sent) implements Link<Watch.Event> {
+        @Override
+        public String peer() {
+            return "gateway";
+        }
+
+        @Override
+        public void send(Watch.Event event) {
+            sent.add(event);
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public void setReading(boolean reading) {}
+
+        @Override
+        public void close() {}
     }
 }

@@ -130,6 +130,17 @@ public sealed interface Plan {
         public List<SqlType> types() {
             return table.types();
         }
+
+        /** Every search for a plan's scans hashes them, and a table may have hundreds of columns. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode(table.id());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof TableScan scan && table.equals(scan.table);
+        }
     }
 
     /** A view, with the columns that it had when the plan was made. */

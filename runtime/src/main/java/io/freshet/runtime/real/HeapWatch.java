@@ -2,6 +2,7 @@ package io.freshet.runtime.real;
 
 import io.freshet.core.Heap;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -23,13 +24,15 @@ final class HeapWatch implements Runnable {
     private static final long WORTHWHILE_BYTES = 32 << 20;
 
     private final long plannedBytes;
+    private final long quickLiveBytes;
     private final LongSupplier usedBytes;
     private final Runnable collect;
     private long liveBytes;
     private long periods;
 
-    HeapWatch(long plannedBytes, LongSupplier usedBytes, Runnable collect) {
+    HeapWatch(long plannedBytes, long quickLiveBytes, LongSupplier usedBytes, Runnable collect) {
         this.plannedBytes = plannedBytes;
+        this.quickLiveBytes = quickLiveBytes;
         this.usedBytes = usedBytes;
         this.collect = collect;
     }
@@ -40,7 +43,11 @@ final class HeapWatch implements Runnable {
         if (Heap.BYTES < jvm.maxMemory()
                 && ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .anyMatch(collector -> collector.getName().equals(SERIAL_COLLECTOR))) {
-            env.every(PERIOD, new HeapWatch(Heap.BYTES, () -> jvm.totalMemory() - jvm.freeMemory(), System::gc));
+            // A controller's heap doesn't shrink, so an early collection would only cost its leader a pause.
+            long quickLiveBytes = env.self().role() == Role.CONTROLLER ? 0 : QUICK_LIVE_BYTES;
+            env.every(
+                    PERIOD,
+                    new HeapWatch(Heap.BYTES, quickLiveBytes, () -> jvm.totalMemory() - jvm.freeMemory(), System::gc));
         }
     }
 
@@ -50,7 +57,7 @@ final class HeapWatch implements Runnable {
         long used = usedBytes.getAsLong();
         liveBytes = Math.min(liveBytes, used);
         boolean isOverdue =
-                ++periods > PATIENT_PERIODS && liveBytes < QUICK_LIVE_BYTES && used - liveBytes > WORTHWHILE_BYTES;
+                ++periods > PATIENT_PERIODS && liveBytes < quickLiveBytes && used - liveBytes > WORTHWHILE_BYTES;
         if (used > plannedBytes && (used > 2 * liveBytes || isOverdue)) {
             periods = 0;
             collect.run();

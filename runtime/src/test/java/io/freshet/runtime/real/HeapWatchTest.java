@@ -10,7 +10,7 @@ class HeapWatchTest {
     private final List<Long> collectedAt = new ArrayList<>();
     private long live;
     private long garbage;
-    private final HeapWatch watch = new HeapWatch(100, () -> live + garbage, () -> {
+    private final HeapWatch watch = new HeapWatch(100, 160, () -> live + garbage, () -> {
         collectedAt.add(live + garbage);
         garbage = 0;
     });
@@ -43,7 +43,7 @@ class HeapWatchTest {
 
     @Test
     void whatALoadLeavesBeyondThePlanIsCollectedOnce() {
-        HeapWatch small = new HeapWatch(128 << 20, () -> live + garbage, () -> {
+        HeapWatch small = new HeapWatch(128 << 20, 160 << 20, () -> live + garbage, () -> {
             collectedAt.add((live + garbage) >> 20);
             garbage = 0;
         });
