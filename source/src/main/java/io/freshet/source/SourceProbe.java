@@ -137,6 +137,15 @@ public interface SourceProbe {
      * A source at its head.
      *
      * @param rowCounts the rows of each table, by its id; an unlisted table has none
+     * @param quietSince for some tables, a position after which their rows have not changed
      */
-    record Summary(long head, Map<Long, Long> rowCounts) {}
+    record Summary(long head, Map<Long, Long> rowCounts, Map<Long, Long> quietSince) {
+        public Summary(long head, Map<Long, Long> rowCounts) {
+            this(head, rowCounts, Map.of());
+        }
+
+        public boolean mayHaveChangedAfter(long position, long tableId) {
+            return Math.min(head, quietSince.getOrDefault(tableId, head)) > position;
+        }
+    }
 }

@@ -49,10 +49,10 @@ class ProbeTest {
                         done -> attempt.confirm(verdict -> done.accept(verdict instanceof SourceProbe.Verdict.Stood))))
                 .isTrue();
         sim.runFor(Duration.ofMillis(5));
+        long accounts = source.sql.table("accounts").id();
         assertThat(answers)
                 .hasSize(5)
-                .contains(Optional.of(new SourceProbe.Summary(
-                        2, Map.of(source.sql.table("accounts").id(), 2L))));
+                .contains(Optional.of(new SourceProbe.Summary(2, Map.of(accounts, 2L), Map.of(accounts, 2L))));
     }
 
     @Test

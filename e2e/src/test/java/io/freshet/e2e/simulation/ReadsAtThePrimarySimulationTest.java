@@ -40,6 +40,34 @@ class ReadsAtThePrimarySimulationTest {
     }
 
     @Test
+    void aNewPrimaryDoesNotTakeATableForUnchanged() {
+        succeed("CREATE MATERIALIZED VIEW noted AS SELECT id FROM a.notes");
+        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM noted");
+        ship(1);
+        sim.config().sourceVoters("b").forEach(voter -> sim.node(voter).restart());
+        sim.runFor(ofSeconds(3));
+        assertThat(client.run("INSERT INTO b.alerts " + ORPHANS).state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aTableThatWasMadeAgainAfterTheMomentIsAConflict() {
+        ship(1);
+        succeed(EARLY_MOMENT);
+        service.run("DELETE FROM b.shipments");
+        service.run("DROP TABLE a.bought; CREATE TABLE a.bought (id int PRIMARY KEY)");
+        assertThat(client.run("INSERT INTO a.notes " + ORPHANS).state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aTableThatNobodyChangesNeedsNoReplica() {
+        ship(1);
+        succeed(EARLY_MOMENT);
+        sim.config().replicas("a").forEach(replica -> sim.node(replica).pause());
+        service.run("INSERT INTO a.notes VALUES (9)");
+        succeed("INSERT INTO a.notes SELECT id FROM a.bought JOIN shipped USING (id); COMMIT");
+    }
+
+    @Test
     void otherRowsAndItsOwnWritesAreNoConflict() {
         succeed(EARLY_MOMENT);
         ship(1);

@@ -124,7 +124,7 @@ final class InputReader {
                     at -> Futures.attempt(() -> {
                         requireCopied(at.moment());
                         tables.stream()
-                                .filter(table -> !fromPrimary.containsKey(table))
+                                .filter(table -> !isOneView || !fromPrimary.containsKey(table))
                                 .forEach(table -> requireSameNames(table, at.before()));
                         return agreement.check(at.moment()).thenCompose(_ -> openAll(fromPrimary, at));
                     }));

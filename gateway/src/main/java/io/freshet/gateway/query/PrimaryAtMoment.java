@@ -12,6 +12,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
+import io.freshet.source.SourceProbe;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,11 +57,14 @@ final class PrimaryAtMoment {
         return vouch(table)
                 .thenCompose(_ -> cluster.summary(job, table.source()))
                 .thenCompose(summary -> {
-                    long head = summary.orElseThrow(() -> miss(table)).head();
-                    Iterator<Input.Table> left = tables.iterator();
-                    return Futures.repeat(() -> head > position && left.hasNext()
+                    SourceProbe.Summary now = summary.orElseThrow(() -> miss(table));
+                    Iterator<Input.Table> left = tables.stream()
+                            .filter(each -> now.mayHaveChangedAfter(
+                                    position, each.scan().table().id()))
+                            .iterator();
+                    return Futures.repeat(() -> left.hasNext()
                             ? Futures.againAfter(
-                                    requireUntouched(new ReplicaScan(left.next(), bindings, position), head))
+                                    requireUntouched(new ReplicaScan(left.next(), bindings, position), now.head()))
                             : Futures.stop());
                 });
     }

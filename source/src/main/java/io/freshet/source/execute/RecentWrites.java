@@ -40,7 +40,7 @@ public final class RecentWrites {
         return ofValue(table, PRIMARY_KEY, key);
     }
 
-    long ofTable(Table table) {
+    public long ofTable(Table table) {
         return Math.max(floor, positions[slotOfWhole(table)]);
     }
 

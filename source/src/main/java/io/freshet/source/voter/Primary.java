@@ -100,12 +100,14 @@ final class Primary {
             return;
         }
         Map<Long, Long> rowCounts = new TreeMap<>();
+        Map<Long, Long> quietSince = new TreeMap<>();
         for (Table table : database.tables()) {
+            quietSince.put(table.id(), scheduler.quietSince(table));
             if (table.rowCount() > 0) {
                 rowCounts.put(table.id(), table.rowCount());
             }
         }
-        SourceProbe.Summary summary = new SourceProbe.Summary(proposer.head(), rowCounts);
+        SourceProbe.Summary summary = new SourceProbe.Summary(proposer.head(), rowCounts, quietSince);
         proposer.whenAcknowledged(() -> answer.accept(summary));
     }
 }

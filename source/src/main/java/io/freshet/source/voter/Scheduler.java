@@ -80,6 +80,7 @@ final class Scheduler {
             Continuity continuity,
             TimeSlice slice) {
         RecentWrites recentWrites = new RecentWrites();
+        recentWrites.recordEverything(database.point().head());
         IndexAdvisor advisor = new IndexAdvisor(index -> {
             // Earlier changes were not recorded under the values of this column.
             recentWrites.recordEverything(proposer.head());
@@ -190,6 +191,10 @@ final class Scheduler {
         } else {
             env.schedule(ROOM_POLL, () -> whenRoom(then));
         }
+    }
+
+    long quietSince(Table table) {
+        return context.recentWrites().ofTable(table);
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
