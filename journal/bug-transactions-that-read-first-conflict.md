@@ -11,8 +11,10 @@ And a query string or pipeline that read twice, or much, before its write failed
 A tester who had not written that fix showed a third case (`query-string-that-joins-two-sources-first-conflicts`). A join of two sources is read at replicas, where nothing can insist, so every try was too old by its write.
 A transaction that is run again now reads the source that it last set out to write to at its primary.
 
+The first fix also took a conflict with DDL for an outdated answer, which failed a case of `DdlAndWritesSimulationTest`. That is a conflict again.
+
 **Test.** Five cases of `RerunsTest`, seen failing without the fixes. The scripts pass.
 
 **Cost.** Two reads of a plain block can now see different states, as the manual says and as in PostgreSQL. They used to agree or fail.
 
-**Left.** Above `READ COMMITTED` the second read still gives `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read.
+**Open** (`repeatable-block-that-only-reads-conflicts`). Above `READ COMMITTED` the second read still gives `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read. To read on at the first one's position, from a replica, was not tried.

@@ -17,6 +17,7 @@ final class Refusals {
     private final Cluster cluster;
     private final long firstVersion;
     private boolean hidesRows;
+    private boolean overtaken;
 
     Refusals(Cluster cluster) {
         this.cluster = cluster;
@@ -28,9 +29,15 @@ final class Refusals {
         hidesRows = true;
     }
 
+    /** Whether a source has refused one of the transaction's plans. */
+    boolean isOvertaken() {
+        return overtaken;
+    }
+
     CompletableFuture<TransactionResult> explain(Job job, TransactionResult result) {
         if (result instanceof TransactionResult.Failed(List<Effect> effects, SqlError error)) {
             if (error.state() == SqlState.UNDEFINED_TABLE || error.state() == SqlState.UNDEFINED_COLUMN) {
+                overtaken = true;
                 return afterDdl(job, error).thenApply(explained -> new TransactionResult.Failed(effects, explained));
             }
             if (hidesRows && error.state().code().startsWith(CONSTRAINT_CLASS)) {

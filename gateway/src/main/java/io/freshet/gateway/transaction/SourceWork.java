@@ -84,9 +84,9 @@ public final class SourceWork {
         tied = true;
     }
 
-    /** Gives up what was read of a source, unless the commit depends on that. */
+    /** Gives up what was read of a source, unless the commit depends on that, or the conflict is with DDL. */
     boolean outdate(String source) {
-        if (source.equals(target) || prepared.contains(source)) {
+        if (source.equals(target) || prepared.contains(source) || refusals.isOvertaken()) {
             return false;
         }
         outdated.add(source);
