@@ -79,6 +79,8 @@ class UsedNamesTest {
 
         assertThat(verdict(GRANT, swapped)).isInstanceOf(Verdict.Changed.class);
         assertThat(verdict(VIEW, swapped)).isInstanceOf(Verdict.Changed.class);
+        assertThat(verdict("CREATE OR REPLACE MATERIALIZED VIEW base AS TABLE s.a", swapped))
+                .isInstanceOf(Verdict.Changed.class);
         assertThat(verdict(OVER_VIEW, swapped)).isInstanceOf(Verdict.Same.class);
         assertThat(verdict(GRANT_ALL, swapped)).isInstanceOf(Verdict.Same.class);
         assertThat(verdict(GRANT_ALL, table(10, "old"), table(12, "a"))).isInstanceOf(Verdict.Changed.class);
