@@ -230,6 +230,33 @@ class PostgresHarmTest {
         }
     }
 
+    /** The relay passes 64 kB for each delay, so the copy lasts, and the stream's moments come too late for a read. */
+    @Test
+    void aReadWaitsForASourceThatACopyHasSlowed() throws InterruptedException {
+        try (Following source = Following.start(
+                "crowded",
+                Following.shared(2),
+                "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
+                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t",
+                "CREATE TABLE late (id int PRIMARY KEY, pad text)",
+                "INSERT INTO late SELECT i, repeat('x', 1000) FROM generate_series(1, 20000) i")) {
+            source.read("TABLE crowded.t");
+            Relay relay = source.servers.relay(source.servers.standby());
+            CompletableFuture<List<String>> read;
+            try {
+                relay.setDelay(Duration.ofMillis(40));
+                source.write("ALTER PUBLICATION freshet ADD TABLE late");
+                source.awaitStatus("snapshot_rows > 0", "t");
+                relay.setDelay(Duration.ofMillis(700));
+                read = CompletableFuture.supplyAsync(() -> source.read("TABLE crowded.t"));
+                Thread.sleep(Duration.ofSeconds(7));
+            } finally {
+                relay.setDelay(Duration.ZERO);
+            }
+            assertThat(read.join()).containsExactly("1");
+        }
+    }
+
     @Test
     void flushingTheLogSendsNothingToOtherConsumers() throws SQLException {
         try (Following source = Following.prepare("quiet", Following.shared(2), TABLE);

@@ -100,7 +100,7 @@ public final class Snapshot implements AutoCloseable {
         SourceStatus status = cluster.capture(followed).status();
         SourceStatus.State state = status == null ? SourceStatus.State.WAITING : status.state();
         boolean isNew = !cluster.controller().heads().has(source);
-        if (state == SourceStatus.State.SNAPSHOTTING || (isNew && state != SourceStatus.State.STOPPED)) {
+        if ((status != null && status.isCopying()) || (isNew && state != SourceStatus.State.STOPPED)) {
             waitingSinceNanos = cluster.env().nanoTime();
         }
         return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();

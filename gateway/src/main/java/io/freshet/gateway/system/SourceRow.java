@@ -93,7 +93,7 @@ record SourceRow(
     }
 
     private <T> @Nullable T ofSnapshot(Function<SourceStatus, T> part) {
-        return status == null || (status.state() != SourceStatus.State.SNAPSHOTTING && status.snapshotRows() == 0)
+        return status == null || !status.isCopying()
                 ? null
                 : part.apply(status);
     }

@@ -30,6 +30,11 @@ public record SourceStatus(
     public static final SourceStatus STARTING =
             new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
 
+    /** Whether it is taking a snapshot, or copying tables beside the stream. */
+    public boolean isCopying() {
+        return state == State.SNAPSHOTTING || snapshotRows > 0;
+    }
+
     public enum State {
         @Tag(1)
         WAITING,
