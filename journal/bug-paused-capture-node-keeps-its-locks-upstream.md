@@ -9,6 +9,9 @@ That limit starts only with the copy, since clearing a big table without a key m
 
 **A bug of the fix.** A tester who had not written it revoked `pg_stat_activity` from the source's role, and the source never started (`source-needs-pg-stat-activity-since-copy-marks`). A refusal is now logged, and the 60 s apply.
 
+**One more of the kind.** A tester who had not written the fix paused the node while it read rows that had entered a row filter (`paused-capture-node-keeps-a-row-filters-lock`). That session locks its table too,
+and had neither the mark nor the limit. It now has both, and `PostgresFiltersTest` looks for the mark.
+
 **Test.** `CopyMarkTest` covers which sessions end, and the script the rest: both statements took 0.01 s. With all three nodes paused they took 59.5 s, in one run of a changed script.
 
 **Cost.** Two statements for each copying session, and one for each server at a change of leader. A copy whose log takes nothing for 60 s starts again.

@@ -29,6 +29,11 @@ class PostgresFiltersTest {
                     "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 5; COMMIT");
             source.assertSame("entering_v", DIGESTS);
             assertThat(source.copies()).isEmpty();
+            assertThat(source.query(source.servers.standby(), """
+                            SELECT FROM pg_locks JOIN pg_database d ON d.oid = database
+                            WHERE locktype = 'advisory' AND datname = current_database()"""))
+                    .as("the marks by which a new leader ends the session that read them")
+                    .isNotEmpty();
         }
     }
 

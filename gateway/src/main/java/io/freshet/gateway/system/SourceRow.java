@@ -93,8 +93,6 @@ record SourceRow(
     }
 
     private <T> @Nullable T ofSnapshot(Function<SourceStatus, T> part) {
-        return status == null || !status.isCopying()
-                ? null
-                : part.apply(status);
+        return status == null || !status.isCopying() ? null : part.apply(status);
     }
 }

@@ -66,13 +66,17 @@ public record UsedNames(
     /** For each source that the statement uses. Its first such change tells: any others are for more roles, or the view's readers. */
     public static List<UsedNames> of(Bound.Define statement, Catalog catalog) {
         return catalog.followed().stream()
-                .flatMap(source -> statement.changes().stream().flatMap(change -> switch (change) {
-                    case CatalogChange.CreateView(ViewDef view) -> Stream.of(ofView(statement, view, catalog, source));
-                    case CatalogChange.ReplaceView(ViewDef view) -> Stream.of(ofView(statement, view, catalog, source));
-                    case CatalogChange.ChangeRole(RoleChange.SetPrivileges set) ->
-                        Stream.of(ofPrivileges(statement, set, catalog, source));
-                    default -> Stream.empty();
-                }).limit(1))
+                .flatMap(source -> statement.changes().stream()
+                        .flatMap(change -> switch (change) {
+                            case CatalogChange.CreateView(ViewDef view) ->
+                                Stream.of(ofView(statement, view, catalog, source));
+                            case CatalogChange.ReplaceView(ViewDef view) ->
+                                Stream.of(ofView(statement, view, catalog, source));
+                            case CatalogChange.ChangeRole(RoleChange.SetPrivileges set) ->
+                                Stream.of(ofPrivileges(statement, set, catalog, source));
+                            default -> Stream.empty();
+                        })
+                        .limit(1))
                 .filter(names -> !names.tables().isEmpty())
                 .toList();
     }
