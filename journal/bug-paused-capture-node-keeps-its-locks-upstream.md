@@ -10,7 +10,7 @@ That limit starts only with the copy, since clearing a big table without a key m
 **A bug of the fix.** A tester who had not written it revoked `pg_stat_activity` from the source's role, and the source never started (`source-needs-pg-stat-activity-since-copy-marks`). A refusal is now logged, and the 60 s apply.
 
 **One more of the kind.** A tester who had not written the fix paused the node while it read rows that had entered a row filter (`paused-capture-node-keeps-a-row-filters-lock`). That session locks its table too,
-and had neither the mark nor the limit. It now has both, and `PostgresFiltersTest` looks for the mark.
+and had neither the mark nor the limit. It now has both, and `PostgresFiltersTest` looks for the mark, and was seen failing without it. In the script both statements then took 0.01 s.
 
 **Test.** `CopyMarkTest` covers which sessions end, and the script the rest: both statements took 0.01 s. With all three nodes paused they took 59.5 s, in one run of a changed script.
 
