@@ -1,15 +1,9 @@
 package io.freshet.cli.cluster;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Divides a machine's memory among the heaps of its nodes. Each role's need comes first, and is what it takes at 40,000
@@ -18,12 +12,6 @@ import java.util.function.ToDoubleFunction;
  */
 final class MemoryPlan {
     private static final long MIN_HEAP_MB = 128;
-
-    /** What a controller fills of that, or a capture node with little to follow. */
-    private static final long QUIET_HEAP_MB = 32;
-
-    /** A worker gives up nothing below this, since some of its state can't spill. */
-    private static final long LEAST_CUT_WORKER_MB = 384;
 
     /** Above this, references take twice the room. */
     private static final long MAX_HEAP_MB = 31_000;
@@ -46,51 +34,20 @@ final class MemoryPlan {
 
     private MemoryPlan() {}
 
-    /**
-     * The planned heaps add up to the machine's memory, less what the nodes take beside them. Each heap grows only as far as its node
-     * needs. What the smallest get beyond their parts is taken from the workers, whose memory is mostly a cache of their files.
-     */
+    /** The planned heaps add up to the machine's memory, less what the nodes take beside them. Each heap grows only as far as its node needs. */
     static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
         List<NodeSpec> neighbours = neighbours(node, config);
-        double memoryMb = (machine.memoryMb() - (machine.isSmall() ? SMALL_JVM_MB : JVM_MB) * neighbours.size())
-                / HEAP_WITH_TABLES;
-        if (!config.runsInOneFolder()) {
-            memoryMb = Math.min(memoryMb, machine.memoryMb() * HEAPS_PART_OF_MEMORY);
-        }
-        Map<Role, Long> counts =
-                neighbours.stream().collect(groupingBy(NodeSpec::role, () -> new EnumMap<>(Role.class), counting()));
-        ToDoubleFunction<Role> part = parts(counts, config, memoryMb);
-        double heapMb = part.applyAsDouble(node.role());
-        if (node.role() == Role.WORKER) {
-            double othersMb =
-                    sum(counts, role -> role == Role.WORKER ? 0 : usedMb(role, part.applyAsDouble(role), config));
-            double leftMb = (memoryMb - othersMb) / counts.getOrDefault(Role.WORKER, 1L);
-            heapMb = Math.min(heapMb, Math.max(leftMb, LEAST_CUT_WORKER_MB));
-        }
+        double memoryMb = config.runsInOneFolder()
+                ? (machine.memoryMb() - (machine.isSmall() ? SMALL_JVM_MB : JVM_MB) * neighbours.size())
+                        / HEAP_WITH_TABLES
+                : machine.memoryMb() * HEAPS_PART_OF_MEMORY;
+        List<Claim> all =
+                neighbours.stream().map(each -> claimOf(each.role(), config)).toList();
+        double needs = all.stream().mapToDouble(Claim::needMb).sum();
+        double shares = all.stream().mapToDouble(Claim::share).sum();
+        Claim own = claimOf(node.role(), config);
+        double heapMb = own.needMb * Math.min(1, memoryMb / needs) + Math.max(0, memoryMb - needs) * own.share / shares;
         return Math.clamp((long) heapMb, MIN_HEAP_MB, MAX_HEAP_MB);
-    }
-
-    private static ToDoubleFunction<Role> parts(Map<Role, Long> counts, ClusterConfig config, double memoryMb) {
-        double needs = sum(counts, role -> claimOf(role, config).needMb);
-        double shares = sum(counts, role -> claimOf(role, config).share);
-        return role -> {
-            Claim own = claimOf(role, config);
-            return own.needMb * Math.min(1, memoryMb / needs) + Math.max(0, memoryMb - needs) * own.share / shares;
-        };
-    }
-
-    /** How much of its heap a node with this part is expected to fill. */
-    private static double usedMb(Role role, double partMb, ClusterConfig config) {
-        boolean isQuiet = role == Role.CONTROLLER
-                || (role == Role.CAPTURE && !config.sources().isEmpty());
-        double leastMb = isQuiet ? QUIET_HEAP_MB : MIN_HEAP_MB;
-        return Math.max(partMb, leastMb);
-    }
-
-    private static double sum(Map<Role, Long> counts, ToDoubleFunction<Role> ofEach) {
-        return counts.entrySet().stream()
-                .mapToDouble(count -> count.getValue() * ofEach.applyAsDouble(count.getKey()))
-                .sum();
     }
 
     /** The nodes on its machine, itself included. */
