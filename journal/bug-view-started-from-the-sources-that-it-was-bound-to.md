@@ -10,6 +10,9 @@ With more, it had a frontier that lacked them. Over a definition that had come t
 
 **Fix.** `Leadership.whenUsable` takes the view from the catalog.
 
-**Test.** `BirthSimulationTest`, with fewer, more and other sources, and with `now()`. It was seen failing without the fix.
+That was not enough. Another tester showed that a second new view, over the first, still went wrong (`wrong/second-view-over-a-replaced-input-stays-empty`): its own plan was unchanged, so the catalog kept its sources.
+`CatalogEdit.create` now works them out for every view that reads a view, unless an earlier release logged it.
+
+**Test.** `BirthSimulationTest`, with fewer, more and other sources, and with `now()`. It was seen failing without each of the two fixes.
 
 **Cost.** None.

@@ -220,7 +220,12 @@ final class CatalogEdit {
         requireTables(view);
         // A view that it reads may have been replaced since it was bound.
         Plan plan = Rebinding.of(view, next.views::require);
-        ViewDef bound = plan.equals(view.plan()) ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
+        // Or be new too, and have got other sources that way. Earlier releases missed that, and their changes may be replayed.
+        boolean isAsBound = plan.equals(view.plan())
+                && (!view.isOfThisDialect()
+                        || plan.find(Plan.ViewScan.class).isEmpty()
+                        || next.sourcesOf(plan).equals(view.sources()));
+        ViewDef bound = isAsBound ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
         next.views.put(bound.reading(next.views::require));
     }
 

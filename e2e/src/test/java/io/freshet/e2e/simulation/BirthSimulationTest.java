@@ -29,12 +29,15 @@ class BirthSimulationTest {
         SqlClient creator = SqlClient.patient(scenario.sim, sql, "gateway-1");
 
         creator.run("BEGIN; CREATE MATERIALIZED VIEW dependent AS SELECT id FROM input");
+        creator.run("CREATE MATERIALIZED VIEW further AS SELECT id FROM dependent");
         sql.run("CREATE OR REPLACE MATERIALIZED VIEW input AS SELECT id FROM " + after);
         assertThat(creator.run("COMMIT").succeeded()).isTrue();
 
-        assertThat(sql.run("SELECT count(*) FROM dependent")).isEqualTo("1");
-        assertThat(Frontier.parse(sql.run("SELECT * FROM dependent; SHOW freshet.frontier"))
-                        .sources())
-                .containsExactly(sources.split(" "));
+        for (String view : new String[] {"dependent", "further"}) {
+            assertThat(sql.run("SELECT count(*) FROM " + view)).isEqualTo("1");
+            assertThat(Frontier.parse(sql.run("SELECT * FROM " + view + "; SHOW freshet.frontier"))
+                            .sources())
+                    .containsExactly(sources.split(" "));
+        }
     }
 }
