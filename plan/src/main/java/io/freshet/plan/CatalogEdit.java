@@ -220,7 +220,8 @@ final class CatalogEdit {
         requireTables(view);
         // A view that it reads may have been replaced since it was bound.
         Plan plan = Rebinding.of(view, next.views::require);
-        // Or be new too, and have got other sources that way. Earlier releases missed that, and their changes may be replayed.
+        // Or be new too, and have got other sources that way. Earlier releases missed that, and their changes may be
+        // replayed.
         boolean isAsBound = plan.equals(view.plan())
                 && (!view.isOfThisDialect()
                         || plan.find(Plan.ViewScan.class).isEmpty()

@@ -10,8 +10,6 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Placer;
 import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
-import io.freshet.controller.client.ControllerClient;
-import io.freshet.core.codec.Codec;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Padding;
@@ -45,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
 public final class NewHistory {
-    private static final Codec<CatalogChange> CHANGES = Codec.of(CatalogChange.class);
-    private static final int BATCH_BYTES = 1 << 20;
 
     private final WholeBackup backup;
     private final ClusterConfig original;
@@ -163,24 +159,8 @@ public final class NewHistory {
             for (String source : original.sources()) {
                 load(admin.env(), source);
             }
-            define(admin.controller(), definitions(config));
+            new CatalogLoad(admin.controller()::restoreCatalog).define(definitions(config));
         }
-    }
-
-    /** A catalog may be bigger than one transaction can be, and a big change keeps the controller from its peers. */
-    private static void define(ControllerClient controller, List<CatalogChange> changes) {
-        int from = 0;
-        long bytes = 0;
-        for (int next = 0; next < changes.size(); next++) {
-            int size = CHANGES.encode(changes.get(next)).length;
-            if (bytes > 0 && bytes + size > BATCH_BYTES) {
-                controller.restoreCatalog(changes.subList(from, next)).join();
-                from = next;
-                bytes = 0;
-            }
-            bytes += size;
-        }
-        controller.restoreCatalog(changes.subList(from, changes.size())).join();
     }
 
     /** Stops and deletes all that an attempt has made, but for its mark. */
