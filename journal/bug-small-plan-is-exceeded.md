@@ -41,23 +41,22 @@ The wrong guess was RocksDB. What is outside the heaps is about the 80 MB that a
 - Heaps that were raised to the floor of 128 MB took that from nobody.
 - By reading: an agent's heaps added up to 80% of the memory, however many JVMs had to fit in the rest.
 
-**Fix.** A serial heap shrinks after each full collection, except a controller's. One that is past its plan, and quick to collect, is collected within 10 s. The workers give up what the floors add, down to 384 MB each.
-Controllers, and capture nodes beside built-in sources, count as 32 MB. An agent counts its JVMs as `up` does.
+**Fix, of the first two.** A serial heap shrinks after each full collection, except a controller's. One that is past its plan, and quick to collect, is collected within 10 s.
+
+**Failed attempt, at the other two.** The workers gave up what the floors add, down to 384 MB each, and an agent counted its JVMs. A tester who had not written the code showed the price: on 6,000 MB a default cluster's workers went from 901 to 384 MB,
+and a window view that had fitted was stopped with `54000`, since a partition can't spill (`promise/smaller-workers-stop-a-window-view-that-fitted`). It was undone. Every role's limits are shares of its heap, so a cut anywhere refuses something that works today.
 
 One run each, on 32 cores at a load of about 100. Shared classes, which the launcher makes in the background, save about 15 MB a node.
 
 | | shared classes | the peak of all nodes, MB |
 | --- | --- | --- |
 | before | no | 4,935 |
-| with shrinking heaps and the new plan | no | 3,745 |
-| the script, with the whole fix | not noted | 3,183 |
+| shrinking heaps, and the workers cut | no | 3,745 |
+| the same, and the collection within 10 s | not noted | 3,183 |
 
-**Rejected.** Taking the floors from every role would leave a gateway 128 MB, and halve what a query may hold.
+**Test.** `HeapWatchTest.whatALoadLeavesBeyondThePlanIsCollectedOnce`, seen failing without the fix. Only the script shows the shrinking.
 
-**Tests.** `MemoryPlanTest` and `HeapWatchTest.whatALoadLeavesBeyondThePlanIsCollectedOnce`, seen failing without the fix. Only the script shows the shrinking.
+**Cost.** A full collection of such a heap took 40 to 200 ms, and there are a few more of them.
 
-**Cost.** Where floors apply, workers have less and spill sooner: 415 MB in place of 707 in this plan. The load and the fill took 193 s, against 163 s before, on a machine too busy for that to mean much.
-A full collection of such a heap took 40 to 200 ms.
-
-**What it is not.** The plan is no cap. One node still took up to 490 MB for a few seconds, and each may use its 512 MB of room for a big request. Nodes whose floors alone pass the memory can't fit:
-the 28 of a default cluster need about 6.2 GB by the plan. That stays open: what is live under load already fills 128 MB, and refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.
+**Open.** The plan still doesn't count the floors, so it holds only while the workers and gateways leave part of their heaps unused. The 28 nodes of three sources, planned for 4,000 MB, took 4,515 under a load of their tables alone.
+What is live under load already fills 128 MB, and refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.

@@ -3,7 +3,7 @@
 Promise: P54, "No client or data makes a node die of memory", on a machine or in a container that has only that memory.
 Steps: plan the 28 nodes of three sources for 4,000 MB. Load a million rows of 170 bytes into each source. Add up the nodes' anonymous resident memory meanwhile.
 Expected: it never passes 4,000 MB.
-Got: it does. No heap is planned under 128 MB, and with their JVMs these nodes need about 6.2 GB.
+Got: it does. No heap is planned under 128 MB, and the plan takes that from nobody.
 """
 
 import os
