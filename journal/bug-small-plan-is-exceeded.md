@@ -44,7 +44,7 @@ The wrong guess was RocksDB. What is outside the heaps is about the 80 MB that a
 **Fix, of the first two.** A serial heap shrinks after each full collection, except a controller's. One that is past its plan, and quick to collect, is collected within 10 s.
 
 **Failed attempt, at the other two.** The workers gave up what the floors add, down to 384 MB each, and an agent counted its JVMs. A tester who had not written the code showed the price: on 6,000 MB a default cluster's workers went from 901 to 384 MB,
-and a window view that had fitted was stopped with `54000`, since a partition can't spill (`promise/smaller-workers-stop-a-window-view-that-fitted`). It was undone. Every role's limits are shares of its heap, so a cut anywhere refuses something that works today.
+and a window view that had fitted was stopped with `54000`, since a partition can't spill. It was undone, and the limit is 360 MB again. The tester's script is not kept: it then inserts a row that changes the whole window, which passes 360 MB on the build before the cut too. Every role's limits are shares of its heap, so a cut anywhere refuses something that works today.
 
 One run each, on 32 cores at a load of about 100. Shared classes, which the launcher makes in the background, save about 15 MB a node.
 
