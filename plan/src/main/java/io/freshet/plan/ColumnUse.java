@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.function.AggregateParts;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Finds the columns of its scans that a plan depends on. A column that only breaks ties doesn't count. */
 public final class ColumnUse {
@@ -28,6 +30,27 @@ public final class ColumnUse {
                 && ofScans(plan).entrySet().stream()
                         .anyMatch(scan ->
                                 scan.getKey().reads(table) && scan.getValue().get(place));
+    }
+
+    /** Whether the plan's result depends on this part of an expression. */
+    public static boolean evaluates(Plan plan, Expr part) {
+        return evaluates(plan, all(plan), part);
+    }
+
+    private static boolean evaluates(Plan node, BitSet needed, Expr part) {
+        List<Expr> own = new ArrayList<>();
+        if (node instanceof Plan.Project project) {
+            needed.stream().forEach(column -> own.add(project.outputs().get(column)));
+        } else {
+            node.mapInputs(input -> new Plan.Values(input.types(), List.of())).mapExpressions(expression -> {
+                own.add(expression);
+                return expression;
+            });
+        }
+        List<BitSet> read = ofInputs(node, needed);
+        return own.stream().anyMatch(expression -> Exprs.anyMatch(expression, part::equals))
+                || IntStream.range(0, node.inputs().size())
+                        .anyMatch(i -> evaluates(node.inputs().get(i), read.get(i), part));
     }
 
     public static BitSet all(Plan plan) {

@@ -11,6 +11,7 @@ import io.freshet.expr.locale.Collations;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -117,6 +118,45 @@ class FollowedMeaningsTest {
         follow(LABELS, 1, english);
 
         assertThat(planOf("v").types().getFirst().collation()).isEqualTo(english);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_jsonb(o) FROM shop.orders o WHERE k > 0",
+                "SELECT json_agg(o) FROM shop.orders p JOIN shop.orders o ON o.k = p.k + 1"
+            })
+    void aWholeRowLosesADroppedColumn(String query) {
+        create("v", query);
+
+        dropState();
+
+        assertThat(catalog.view("v").orElseThrow().failure()).isNull();
+        assertThat(ColumnUse.ofScans(planOf("v")).values()).allMatch(places -> places.get(0) && !places.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_jsonb(o), state FROM shop.orders o",
+                "SELECT to_jsonb(o) FROM shop.orders o WHERE state IS NULL",
+                "SELECT to_jsonb(o) FROM shop.orders o ORDER BY state LIMIT 1",
+                "SELECT json_agg(o), count(state) FROM shop.orders o",
+                "SELECT json_agg(o) FROM shop.orders o GROUP BY state",
+                "SELECT to_jsonb(o) FROM shop.orders o JOIN shop.orders p USING (state)",
+                "SELECT to_jsonb(o) FROM (SELECT * FROM shop.orders) o",
+                "WITH w AS (SELECT state FROM shop.orders) SELECT * FROM w"
+            })
+    void aViewThatAlsoTakesTheColumnItselfFails(String query) {
+        create("v", query);
+
+        dropState();
+
+        assertThat(catalog.view("v").orElseThrow().failure()).contains("column state of shop.orders has been dropped");
+    }
+
+    private void dropState() {
+        follow(List.of(catalog.table(10).orElseThrow().withoutColumn(1)));
     }
 
     private void follow(List<String> labels, long firstId, @Nullable Collation collation) {

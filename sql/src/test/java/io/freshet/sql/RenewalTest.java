@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of an earlier build's views are made again, and how. */
 class RenewalTest {
@@ -76,6 +77,26 @@ class RenewalTest {
 
         assertThat(renew(old).orElseThrow().view().plan())
                 .isEqualTo(view("SELECT id FROM s.u").plan());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH w AS (SELECT gone FROM s.t) SELECT id FROM s.t",
+                "WITH w AS (SELECT * FROM s.gone), x AS (SELECT * FROM w) SELECT id FROM s.t",
+                "WITH RECURSIVE x AS (SELECT * FROM w), w AS (SELECT * FROM s.gone), y AS (SELECT id FROM s.t) TABLE y"
+            })
+    void aWithQueryThatIsNeverReadMayNameWhatHasBeenDropped(String query) {
+        ViewDef old = store(query, "SELECT id FROM s.t");
+
+        assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
+    }
+
+    @Test
+    void aWithQueryThatIsReadMayNot() {
+        ViewDef old = store("WITH w AS (SELECT gone FROM s.t) SELECT * FROM w", "SELECT id FROM s.t");
+
+        assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
     }
 
     @Test

@@ -89,7 +89,8 @@ class PostgresChangesTest {
             for (String change : List.of(
                     "ALTER TABLE t ADD n int; INSERT INTO t VALUES (1, 7)",
                     "ALTER TABLE t RENAME n TO m",
-                    "ALTER TABLE t ADD k int DEFAULT 3")) {
+                    "ALTER TABLE t ADD k int DEFAULT 3",
+                    "ALTER TABLE t DROP m")) {
                 source.write(change);
                 source.assertSame("documents_v", documents);
             }

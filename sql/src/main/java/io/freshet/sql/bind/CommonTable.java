@@ -33,6 +33,9 @@ final class CommonTable {
     /** While the recursive half is bound: what the table's own name stands for. */
     private @Nullable Selection self;
 
+    /** Why it can't be bound, in a view that is planned again. */
+    private @Nullable SqlException failure;
+
     private int selfReferences;
     private int references;
 
@@ -52,7 +55,7 @@ final class CommonTable {
         for (Query.CommonTable definition : with.tables()) {
             CommonTable table = new CommonTable(context, definition, scope);
             if (!with.recursive()) {
-                table.bind(false);
+                table.bindAhead(() -> table.bind(false));
             }
             if (tables.put(definition.name(), table) != null) {
                 throw new SqlException(
@@ -60,8 +63,24 @@ final class CommonTable {
                         "WITH query name \"" + definition.name() + "\" specified more than once");
             }
         }
-        tables.values().forEach(CommonTable::rows);
+        tables.values().forEach(table -> table.bindAhead(table::rows));
         return scope;
+    }
+
+    /** A stored view doesn't depend on a WITH query that it never reads, so what that names may have been dropped. */
+    private void bindAhead(Runnable attempt) {
+        int open = context.openTables.size();
+        try {
+            attempt.run();
+        } catch (SqlException e) {
+            if (context.references == null) {
+                throw e;
+            }
+            failure = e;
+            while (context.openTables.size() > open) {
+                context.openTables.pop().failure = e;
+            }
+        }
     }
 
     /** The table's rows, under fresh columns. */
@@ -82,6 +101,9 @@ final class CommonTable {
     }
 
     private Selection rows() {
+        if (failure != null) {
+            throw failure;
+        }
         if (rows != null) {
             return rows;
         }

@@ -9,15 +9,19 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -31,6 +35,9 @@ final class References {
     private final Context context;
     private final List<Reference> references;
     private final UnaryOperator<ViewDef> replanned;
+
+    /** The names of the needed columns that are gone, by the failures that stand for them. */
+    private final Map<Expr, String> missed = new LinkedHashMap<>();
 
     /** @param replanned gives the definition that a view is about to have */
     References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned) {
@@ -140,7 +147,7 @@ final class References {
         for (Reference.Column column : written.columns()) {
             int field = fields.get(known.size());
             String name = "column " + column.name() + " of " + written.schema() + "." + written.name();
-            if (field < 0 && column.needed()) {
+            if (field < 0 && column.needed() && written.schema().equals(Catalog.VIEW_SCHEMA)) {
                 throw gone(SqlState.UNDEFINED_COLUMN, name);
             }
             known.add(new Field(
@@ -154,11 +161,27 @@ final class References {
                 rows.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.keys())));
     }
 
+    /** A column that was needed may have been so only as a part of its table's whole row, which then does without it. */
+    void requireNoneMissedBy(Plan plan) {
+        missed.forEach((standIn, name) -> {
+            if (!ColumnUse.usesWholeRows(plan) || ColumnUse.evaluates(plan, standIn)) {
+                throw gone(SqlState.UNDEFINED_COLUMN, name);
+            }
+        });
+    }
+
     /**
-     * For a column that is gone and was not needed. The query may still test a table's for NULL, if it could not be NULL. So this
-     * is never NULL either, and fails whatever takes its value.
+     * For a column that is gone. If it was not needed, the query may still test a table's for NULL, if it could not be NULL. So this
+     * is then never NULL either. It fails whatever takes its value.
      */
-    private static Expr standIn(Reference written, Reference.Column column, String name, Extension rows) {
+    private Expr standIn(Reference written, Reference.Column column, String name, Extension rows) {
+        if (column.needed()) {
+            // Nothing is known of this one, so any use of it stays in the plan.
+            Expr failing = Resolver.raise(SqlState.UNDEFINED_COLUMN, name + " has been dropped", SqlType.BOOLEAN);
+            missed.put(failing, name);
+            return rows.column(Conditions.choose(
+                    failing, Exprs.nullOf(column.type()), Exprs.nullOf(column.type()), column.type()));
+        }
         return written.schema().equals(Catalog.VIEW_SCHEMA)
                 ? Exprs.nullOf(column.type())
                 : rows.column(Resolver.raise(
