@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.NodeProcesses;
 import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.status.Logins;
@@ -22,6 +23,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -29,6 +32,7 @@ import java.util.stream.Stream;
 public final class TestCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private final Map<String, NodeProcesses.Pause> pauses = new ConcurrentHashMap<>();
     private final Path dir;
     private final Thread cleanUp = new Thread(this::stopAndDelete);
     private final LocalCluster local;
@@ -171,11 +175,22 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public void pause(String node) {
-        local.processes().pause(node);
+        try {
+            pauses.put(node, local.processes().pause(node));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public void resume(String node) {
-        local.processes().resume(node);
+        try {
+            NodeProcesses.Pause pause = pauses.remove(node);
+            if (pause != null) {
+                pause.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Starts a stopped node, and waits until it has caught up. */

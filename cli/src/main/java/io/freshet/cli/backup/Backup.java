@@ -5,6 +5,7 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.NodeProcesses;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
@@ -112,14 +113,8 @@ public final class Backup {
                 .toList();
         require(followers.size() >= 2, "store shard " + shard + " can't spare a voter to copy: start all three first");
         String voter = followers.getFirst();
-        Thread wake = new Thread(() -> cluster.processes().resume(voter));
-        Runtime.getRuntime().addShutdownHook(wake);
-        try {
-            cluster.processes().pause(voter);
+        try (NodeProcesses.Pause _ = cluster.processes().pause(voter)) {
             FileTrees.copy(cluster.folder().nodeFolder(voter).toRealPath(), backup.shardFolder(shard));
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(wake);
-            cluster.processes().resume(voter);
         }
     }
 }

@@ -6,6 +6,8 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.Durably;
 import io.freshet.store.RestoreMarks;
 import java.io.IOException;
@@ -29,12 +31,18 @@ public final class StoreRestore {
         require(
                 backup.config().secret().equals(cluster.config().secret()),
                 from + " is a backup of another cluster, so it can only start a new one, with --new-history");
-        if (areHere(cluster)) {
-            try (FileChannel _ = cluster.folder().lockForAgent().channel()) {
-                switchFolders(cluster, backup);
+        LocalCluster latest;
+        boolean areHere;
+        try (Admin admin = new Admin(cluster.config())) {
+            latest = cluster.with(cluster.folder().saveMembership(admin.config().membership()));
+            areHere = areHere(latest, admin);
+        }
+        if (areHere) {
+            try (FileChannel _ = latest.folder().lockForAgent().channel()) {
+                switchFolders(latest, backup);
             }
         } else {
-            try (Steering steering = new Steering(cluster, progress)) {
+            try (Steering steering = new Steering(latest, progress)) {
                 steering.emptyStores();
             }
         }
@@ -42,12 +50,16 @@ public final class StoreRestore {
 
     private static void switchFolders(LocalCluster cluster, WholeBackup backup) throws IOException {
         ClusterConfig config = cluster.config();
-        // If a shard has joined since, the copies hold views that now belong to it.
+        List<NodeSpec> stores = config.nodes().stream()
+                .filter(node -> node.role() == Role.STORE)
+                .toList();
+        // If a shard has joined since, the copies hold views that now belong to it. A stopped cluster's map may not
+        // show that.
         boolean copiesFit = backup.config()
                 .shardMap()
                 .shards()
-                .containsAll(config.shardMap().shards());
-        List<String> voters = votersOf(config);
+                .containsAll(stores.stream().map(NodeSpec::shard).toList());
+        List<String> voters = config.names(Role.STORE);
         boolean wasRunning = cluster.isRunning();
         long restore = new SecureRandom().nextLong();
         cluster.replaceFolders(voters, (voter, folder) -> {
@@ -58,25 +70,22 @@ public final class StoreRestore {
             Files.createDirectories(mark.getParent());
             Files.createFile(mark);
         });
-        for (String voter : wasRunning && config.layout() == null ? voters : List.<String>of()) {
-            cluster.start(voter);
+        if (wasRunning && config.layout() == null) {
+            for (NodeSpec voter : config.active(Role.STORE)) {
+                cluster.start(voter.name());
+            }
+            // These may be told at any time that they have left.
+            cluster.startStopped(
+                    voters.stream().filter(voter -> !config.isActive(voter)).toList());
         }
     }
 
     /** Folders that are elsewhere, or under a node that an agent or something else has started, can't be switched from here. */
-    private static boolean areHere(LocalCluster cluster) throws IOException {
-        List<String> voters = votersOf(cluster.config());
-        try (Admin admin = new Admin(cluster.config())) {
-            return cluster.holds(voters)
-                    && !cluster.folder().hasAgent()
-                    && admin.reports(voters).keySet().stream()
-                            .allMatch(voter -> cluster.processes().find(voter).isPresent());
-        }
-    }
-
-    private static List<String> votersOf(ClusterConfig config) {
-        return config.shardMap().shards().stream()
-                .flatMap(shard -> config.storeVoters(shard).stream())
-                .toList();
+    private static boolean areHere(LocalCluster cluster, Admin admin) throws IOException {
+        List<String> voters = cluster.config().names(Role.STORE);
+        return cluster.holds(voters)
+                && !cluster.folder().hasAgent()
+                && admin.reports(voters).keySet().stream()
+                        .allMatch(voter -> cluster.processes().find(voter).isPresent());
     }
 }

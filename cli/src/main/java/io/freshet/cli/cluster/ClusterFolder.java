@@ -83,6 +83,15 @@ public record ClusterFolder(Path root) {
         return root.resolve("run").resolve(node + ".keeper");
     }
 
+    private Path leftMark(String node) {
+        return root.resolve("run").resolve(node + ".left");
+    }
+
+    /** Whether a node of this name has been taken out of the folder's file, at any time. */
+    public boolean hasSeenLeave(String node) {
+        return Files.exists(leftMark(node));
+    }
+
     /** Waits for other commands that start or stop this cluster's nodes. Closing the channel lets the next one in. */
     FileChannel lock() throws IOException {
         return awaitLock("lock");
@@ -182,6 +191,7 @@ public record ClusterFolder(Path root) {
             new NodeProcesses(this).kill(left);
             for (String node : left) {
                 setAside(node);
+                Durably.writePrivately(leftMark(node), new byte[0]);
             }
             if (Files.exists(urlFile())) {
                 saveUrl(next);

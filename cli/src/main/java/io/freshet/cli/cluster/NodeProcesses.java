@@ -5,9 +5,9 @@ import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.Durably;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,6 +30,9 @@ public final class NodeProcesses {
      */
     private static final List<String> YIELDING =
             List.of("sh", "-c", "echo 10 2>/dev/null >/proc/self/autogroup; exec nice -n 10 \"$@\"", "sh");
+
+    /** Stops a process until the shell's input ends, which it does however this process ends. */
+    private static final String PAUSE = "trap '' HUP INT TERM; kill -s STOP $0 || exit; read -r _; kill -s CONT $0";
 
     private final ClusterFolder folder;
 
@@ -139,35 +142,26 @@ public final class NodeProcesses {
         }
     }
 
+    /** A node's pause. Closing it wakes the node, and fails if something else has woken or ended that meanwhile. */
+    public interface Pause extends Closeable {}
+
     /** Returns when every thread has stopped, so that the node's files no longer change. */
-    public void pause(String node) {
-        signal(running(node), "STOP");
-        awaitStopped(node);
-    }
-
-    private void awaitStopped(String node) {
-        ProcessHandle process = running(node);
-        CommandException.require(Poll.until(() -> isStopped(process), EXIT_LIMIT), node + " didn't stop");
-    }
-
-    public void resume(String node) {
-        signal(running(node), "CONT");
-    }
-
-    private ProcessHandle running(String node) {
-        return find(node).orElseThrow(() -> new CommandException(node + " is not running"));
-    }
-
-    /** Java has no call for these signals. */
-    private static void signal(ProcessHandle process, String signal) {
-        try {
-            Process kill = new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(process.pid()))
-                    .start();
-            CommandException.require(
-                    kill.onExit().join().exitValue() == 0, "SIG" + signal + " didn't reach process " + process.pid());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    public Pause pause(String node) throws IOException {
+        ProcessHandle process = find(node).orElseThrow(() -> new CommandException(node + " is not running"));
+        Process waker = new ProcessBuilder("setsid", "sh", "-c", PAUSE, Long.toString(process.pid()))
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        if (!Poll.until(() -> isStopped(process) || !waker.isAlive(), EXIT_LIMIT) || !waker.isAlive()) {
+            waker.getOutputStream().close();
+            throw new CommandException(node + " didn't stop");
         }
+        return () -> {
+            boolean lasted = isStopped(process);
+            waker.getOutputStream().close();
+            waker.onExit().join();
+            CommandException.require(lasted, node + " didn't stay paused");
+        };
     }
 
     private List<String> identity(String node) {

@@ -32,7 +32,7 @@ final class ApplyCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        LocalCluster cluster = cluster();
+        LocalCluster cluster = clusterOfThisRelease();
         ClusterConfig file = cluster.config();
         Blueprint written = file.layout();
         require(

@@ -13,7 +13,7 @@ final class BackupCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        Backup.Summary saved = Backup.take(cluster(), to);
+        Backup.Summary saved = Backup.take(clusterOfThisRelease(), to);
         out().printf(
                         "Saved %d rows of %d tables, and %d views%s%n",
                         saved.rows(),

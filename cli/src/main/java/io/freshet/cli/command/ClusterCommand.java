@@ -1,6 +1,7 @@
 package io.freshet.cli.command;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.status.Admin;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -12,5 +13,12 @@ abstract class ClusterCommand extends BaseCommand {
 
     final LocalCluster cluster() throws IOException {
         return LocalCluster.open(dir);
+    }
+
+    /** The cluster, for a command that changes or copies it. It must be stopped, or of this release. */
+    final LocalCluster clusterOfThisRelease() throws IOException {
+        LocalCluster cluster = cluster();
+        Admin.requireOwnRelease(cluster.config());
+        return cluster;
     }
 }

@@ -24,13 +24,13 @@ final class DrainCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        LocalCluster cluster = cluster();
+        LocalCluster cluster = clusterOfThisRelease();
         try (Steering steering = new Steering(cluster, out()::println)) {
             ClusterConfig config = steering.refresh();
-            // One that only the file still named has left since an earlier drain was interrupted.
+            // One may have left since an earlier drain was interrupted.
             List<NodeSpec> nodes = names.stream()
-                    .filter(name -> config.find(name).isPresent()
-                            || cluster.config().find(name).isEmpty())
+                    .filter(name ->
+                            config.find(name).isPresent() || !cluster.folder().hasSeenLeave(name))
                     .map(config::node)
                     .toList();
             List<String> leaving = nodes.stream()

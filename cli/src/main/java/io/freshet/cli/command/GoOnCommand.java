@@ -35,7 +35,7 @@ final class GoOnCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        ClusterConfig config = cluster().config();
+        ClusterConfig config = clusterOfThisRelease().config();
         NodeSpec lost = config.node(name);
         require(lost.role().isVoter(), name + " is not a voter, so nothing waits for it");
         try (Admin admin = new Admin(config)) {

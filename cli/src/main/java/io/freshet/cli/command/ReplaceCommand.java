@@ -42,7 +42,7 @@ final class ReplaceCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        LocalCluster cluster = cluster();
+        LocalCluster cluster = clusterOfThisRelease();
         boolean isHere = host == null && cluster.config().layout() == null && !cluster.isRunByOthers();
         boolean moves;
         try (Admin admin = new Admin(cluster.config())) {

@@ -21,7 +21,7 @@ final class RestartCommand extends ClusterCommand {
     @Override
     void run() throws IOException {
         require(machinesAtOnce == null || machinesAtOnce > 0, "--machines-at-once must be at least 1");
-        try (Steering steering = new Steering(cluster(), out()::println)) {
+        try (Steering steering = new Steering(clusterOfThisRelease(), out()::println)) {
             steering.restartAll(machinesAtOnce, _ -> {});
         }
         out().println("Every node has been restarted.");

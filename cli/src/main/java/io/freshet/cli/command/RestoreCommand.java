@@ -54,7 +54,7 @@ final class RestoreCommand extends ClusterCommand {
                     "there is no cluster in " + dir + ": to take the sources back too, add --new-history");
             require(port == null, "--port needs --new-history");
             require(pools.isEmpty(), "--machines needs --new-history");
-            StoreRestore.run(cluster(), from, out()::println);
+            StoreRestore.run(clusterOfThisRelease(), from, out()::println);
             out().println("The view stores are restored. Each view answers again once it has caught up.");
         }
     }

@@ -11,7 +11,7 @@ final class StartCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        cluster().start(node);
+        clusterOfThisRelease().start(node);
         out().println(node + " is running.");
     }
 }

@@ -68,7 +68,7 @@ final class UpCommand extends ClusterCommand {
     }
 
     private LocalCluster existing() throws IOException {
-        LocalCluster cluster = cluster();
+        LocalCluster cluster = clusterOfThisRelease();
         Layout layout = Layout.of(cluster.config());
         CommandException.require(
                 layout.choosing(sources, options.workers, options.port).equals(layout),

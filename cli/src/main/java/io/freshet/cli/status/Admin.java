@@ -17,6 +17,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.runtime.real.FolderFormat;
 import io.freshet.runtime.real.NettyEnv;
 import io.freshet.runtime.roll.Heard;
 import io.freshet.runtime.roll.RollReader;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A command's links to the nodes, on a loop of their own. */
 public final class Admin implements AutoCloseable {
@@ -33,6 +35,7 @@ public final class Admin implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private static final int MOST_ASKED = 100;
+    private static final int ASKED_OF_EACH_ROLE = 3;
 
     private final NettyEnv env;
     private final AdminClient client;
@@ -51,7 +54,8 @@ public final class Admin implements AutoCloseable {
         });
         client = new AdminClient(env);
         roll = new RollReader(env);
-        if (!config.runsInOneFolder() && !config.nodes().isEmpty()) {
+        // Even the only copy of the file is old if a change has outlived its command.
+        if (!config.nodes().isEmpty()) {
             env.execute(() -> Grapevine.ask(env, () -> askedForMembership.complete(true)));
             askedForMembership.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } else {
@@ -65,6 +69,18 @@ public final class Admin implements AutoCloseable {
     /** For a command with a deadline, which can't wait for silent nodes twice. It asks for the membership meanwhile. */
     public static Admin inAHurry(ClusterConfig config) {
         return new Admin(config, false);
+    }
+
+    /** Fails if the cluster is running, but as another release, whose nodes this one's requests could end or mislead. */
+    public static void requireOwnRelease(ClusterConfig config) {
+        List<String> asked = Stream.of(Role.values())
+                .flatMap(role -> config.names(role).stream().limit(ASKED_OF_EACH_ROLE))
+                .toList();
+        try (Admin admin = inAHurry(config)) {
+            CommandException.require(
+                    admin.client.firstFormat(asked, PATIENCE).orElse(FolderFormat.VERSION) == FolderFormat.VERSION,
+                    "the cluster's nodes are of another release: use that release's command, or stop them all and start them with this one");
+        }
     }
 
     /** {@link #config}, once the membership has been asked for. */

@@ -97,6 +97,7 @@ class RepairTest {
             TestCluster.await(
                     "worker-2 has left", () -> admin.config().find("worker-2").isEmpty());
         }
+        assertThat(cluster.freshet("status").succeeded()).doesNotContain("worker-2");
         cluster.freshet("down").succeeded();
 
         cluster.freshet("up").succeeded();
@@ -105,6 +106,7 @@ class RepairTest {
                         .find("worker-2"))
                 .isEmpty();
         assertThat(cluster.dir()).isDirectoryContaining("glob:**/worker-2.left-*");
+        cluster.freshet("drain", "worker-2").succeeded();
     }
 
     @Test

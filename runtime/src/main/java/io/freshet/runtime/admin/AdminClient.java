@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -71,7 +73,7 @@ public final class AdminClient {
     private static Map<String, Report> reports(Map<String, Outcome<Reply>> outcomes) {
         Map<String, Report> reports = new LinkedHashMap<>();
         outcomes.forEach((name, outcome) -> {
-            if (outcome instanceof Outcome.Done(AdminMessages.Status(long pid, NodeStatus status))) {
+            if (outcome instanceof Outcome.Done(AdminMessages.Status(long pid, NodeStatus status, Integer _))) {
                 reports.put(name, new Report(pid, status));
             }
         });
@@ -81,6 +83,20 @@ public final class AdminClient {
     /** Like {@link #status(Duration)}, for these nodes only. */
     public Map<String, Report> status(List<String> nodes, Duration timeout) {
         return reports(ask(nodes, new AdminMessages.GetStatus(), timeout));
+    }
+
+    /** The format that the first of these nodes to answer writes, which tells its release. It is 0 for those before format 4. */
+    public Optional<Integer> firstFormat(List<String> nodes, Duration timeout) {
+        CompletableFuture<Optional<Integer>> found = new CompletableFuture<>();
+        var _ = CompletableFuture.allOf(send(nodes, new AdminMessages.GetStatus(), timeout).values().stream()
+                        .map(answer -> answer.thenAccept(outcome -> {
+                            if (outcome instanceof Outcome.Done(AdminMessages.Status status)) {
+                                found.complete(Optional.of(Objects.requireNonNullElse(status.format(), 0)));
+                            }
+                        }))
+                        .toArray(CompletableFuture[]::new))
+                .thenRun(() -> found.complete(Optional.empty()));
+        return found.join();
     }
 
     /** For each node that answers, a number that is new at every start. A pid isn't, in a container. */

@@ -4,6 +4,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
+import org.jspecify.annotations.Nullable;
 
 /** The admin protocol. Injected cuts do not apply to it. */
 final class AdminMessages {
@@ -52,8 +53,9 @@ final class AdminMessages {
 
     sealed interface Reply {}
 
+    /** @param format that of the folders which the node's release writes; null before 4 */
     @Tag(1)
-    record Status(long pid, NodeStatus status) implements Reply {}
+    record Status(long pid, NodeStatus status, @Nullable Integer format) implements Reply {}
 
     @Tag(2)
     record KnownCuts(Cuts cuts) implements Reply {}

@@ -12,6 +12,7 @@ import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Calls.Responder;
 import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.real.FolderFormat;
 import io.freshet.runtime.roll.Heartbeat;
 import io.freshet.runtime.roll.Vitals;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -132,7 +133,7 @@ public final class AdminService {
 
     private void reportStatus(Responder<Reply> responder) {
         examine((status, _) -> responder.accept(
-                new AdminMessages.Status(ProcessHandle.current().pid(), status)));
+                new AdminMessages.Status(ProcessHandle.current().pid(), status, FolderFormat.VERSION)));
     }
 
     /** Answers once: with what the node says on its own loop or, if that is late, with what it last said. */

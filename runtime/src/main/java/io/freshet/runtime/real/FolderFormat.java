@@ -13,9 +13,9 @@ import java.util.stream.Stream;
  * The version of everything in a node's folder, kept as the name of an empty file, which no torn write or flipped bit
  * can change. A build opens no later version than it writes, so it never misreads another's data.
  */
-final class FolderFormat {
+public final class FolderFormat {
     /** Raise it with any change to a stored format that this build's readers could not take both ways. */
-    static final int VERSION = 4;
+    public static final int VERSION = 4;
 
     /** This build reads the files of every version since this one as they are, and replaces them as it goes on. */
     private static final int OLDEST = 2;

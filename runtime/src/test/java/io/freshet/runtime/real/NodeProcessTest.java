@@ -295,6 +295,9 @@ class NodeProcessTest {
                 .isEqualTo(Map.of(
                         "worker-1",
                         new AdminClient.Report(ProcessHandle.current().pid(), status)));
+        assertThat(admin.firstFormat(List.of("worker-2", "worker-1"), ofSeconds(20)))
+                .contains(FolderFormat.VERSION);
+        assertThat(admin.firstFormat(List.of("worker-2"), ofSeconds(20))).isEmpty();
         assertThatThrownBy(admin::heal).hasMessageContaining("--allow-faults");
         assertThatThrownBy(() -> admin.lag("worker-2", Duration.ZERO)).hasMessage("worker-2 is not answering");
     }
