@@ -102,6 +102,21 @@ class CursorZoneTest {
     }
 
     @Test
+    void anOrderThatPostgresMayTakeFromTheKeysIndexOrFromASortIsRefused() throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run(
+                    "CREATE TABLE orders.paged (id int PRIMARY KEY, k int)",
+                    "INSERT INTO orders.paged VALUES (1, 2), (2, 2)");
+            for (String rest : List.of(", count(*) OVER () FROM orders.paged", " FROM orders.paged WHERE k = 2")) {
+                String query = "SELECT to_timestamp(id)::date" + rest + " ORDER BY id";
+                client.run("BEGIN", LIMA, DECLARE.formatted(query), FETCH, TOKYO);
+                assertThat(client.error(FETCH)).as(query).isEqualTo("0A000");
+                client.run("ROLLBACK");
+            }
+        }
+    }
+
+    @Test
     void rowsThatWereChosenInAnotherZoneAreRefused() throws SQLException {
         try (Client client = Client.of(1)) {
             client.run(

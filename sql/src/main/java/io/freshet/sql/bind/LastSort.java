@@ -35,6 +35,7 @@ record LastSort(
         Input from,
         Expr where,
         List<Sort> arrival,
+        boolean windowed,
         List<List<Sort>> windows,
         List<Expr> sortedGroups,
         List<Expr> results,
@@ -63,12 +64,12 @@ record LastSort(
                 startsWith(
                         arrival.stream().limit(derived.query().order().size()).toList(), order);
             case From.TableFunction function -> function.withOrdinality() && startsWith(arrival, order);
-            case From.Relation _ -> followsKey();
+            case From.Relation _ -> select.where() == null && !windowed && followsKey();
             case From.Joined _ -> false;
         };
     }
 
-    /** The key's index gives the first row soonest, forwards or backwards. */
+    /** The key's index gives the first row soonest, forwards or backwards, unless a condition or a window makes a sort cheaper. */
     private boolean followsKey() {
         return from.names().ranges().stream()
                 .flatMap(range -> range.keys().stream())
@@ -102,7 +103,12 @@ record LastSort(
     boolean settlesResults(Subqueries subqueries, boolean partial) {
         Origins origins = new Origins(from.rel());
         Optional<Sort> first = differing(order, origins).findFirst();
-        if (first.isEmpty() || mayComeIn(first.get(), origins)) {
+        boolean mayTakeIndex = windows.isEmpty()
+                && select.from().size() == 1
+                && select.from().getFirst() instanceof From.Relation
+                && select.groupBy() == null
+                && followsKey();
+        if (first.isEmpty() || mayTakeIndex || mayComeIn(first.get(), origins)) {
             return false;
         }
         return costs(origins, subqueries)

@@ -111,6 +111,7 @@ final class SelectBinder {
                             filtered,
                             where,
                             grouping == null ? filtered.order() : arrival,
+                            !level.windows.isEmpty(),
                             windows.sorts(),
                             grouping == null ? List.of() : grouping.sortedKeys(),
                             Field.values(fields),
