@@ -12,7 +12,10 @@ Where PostgreSQL may skip the sort, sort only ties, or compute a result after it
 **Failed attempt.** Trusting any order in which the binder's rows arrive was wrong for `generate_series`, whose order PostgreSQL doesn't know, and for a subquery's unused window, which it removes.
 Only a subquery's own `ORDER BY` is trusted now.
 
-**Afterwards.** Of 2,210 such cursors, 1,436 agree, 766 are refused and 8 differ. The 8 are ordered by a primary key through a subquery or under `OVER ()`, where PostgreSQL can either sort or take the index,
+**What the fix broke.** It took the primary key's index for granted. A tester who had not written the code found that on a small table PostgreSQL sorts if there is a condition or `OVER ()`, and on a big one doesn't.
+Those fetches are refused now.
+
+**Afterwards.** Before that last change, of 2,210 such cursors, 1,436 agree, 766 are refused and 8 differ. The 8 are ordered by a primary key through a subquery or under `OVER ()`, where PostgreSQL can either sort or take the index,
 and Freshet gives the other plan's answer. By the same reasoning it answers `GROUP BY k ORDER BY k` as if the groups were sorted.
 
 **Test.** `CursorZoneTest`, which failed before.

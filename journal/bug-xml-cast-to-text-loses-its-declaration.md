@@ -5,7 +5,13 @@
 **Cause.** Freshet holds what the type's output function gives, and that drops such a declaration. PostgreSQL's cast gives the stored text.
 
 **Looked into.** Logical decoding sends a value through the output or the send function, and for `xml` both drop the declaration. Nothing in what is left shows whether there was one, so no value can be spared.
-Reading each changed row from the server would give a later value than the change had. Nothing was built.
+Reading each changed row from the server would give a later value than the change had, and none for a row that is gone.
+
+**Tried.** Three documents that differ only in their declarations have texts of 8, 46 and 29 characters in PostgreSQL 18. Read from a `pgoutput` slot, their values were the same bytes, in text and in binary form,
+with `client_encoding` UTF8 and LATIN1. In binary with LATIN1 all three get one declaration that the server makes up. So nothing that reads the stream can give the cast's answer.
+
+What does work is a cast on the server. With `GENERATED ALWAYS AS (doc::text) STORED` and `publish_generated_columns = stored`, Freshet gave 8, 46 and 29, from the snapshot, and 46 for a row from the stream.
+That changes the user's table, so Freshet can't do it for them. The manual offers it.
 
 **Now.** The casts from `xml` to `text`, `varchar` and `char`, and `quote_literal` and `quote_nullable`, which use them, give `0A000`. `concat(doc)` gives the same text on both.
 So does the text of an array whose type has another delimiter. Clients still get such an array as a `text[]`, with commas.
