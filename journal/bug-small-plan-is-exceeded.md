@@ -41,7 +41,8 @@ The wrong guess was RocksDB. What is outside the heaps is about the 80 MB that a
 - Heaps that were raised to the floor of 128 MB took that from nobody.
 - By reading: an agent's heaps added up to 80% of the memory, however many JVMs had to fit in the rest.
 
-**Fix, of the first two.** A serial heap shrinks after each full collection, except a controller's. One that is past its plan, and quick to collect, is collected within 10 s.
+**Failed attempt, at the first two.** A serial heap shrank after each full collection, except a controller's. One that was past its plan, and quick to collect, was collected within 10 s. The script passed.
+But a collection took 40 to 200 ms, and voters elect after 350. `MemoryTest` then failed with a primary that was lost twice, and [huge rows](bug-huge-row-unseats-its-primary.md) caused 58 elections against 23 in one pair of runs. It was undone.
 
 **Failed attempt, at the other two.** The workers gave up what the floors add, down to 384 MB each, and an agent counted its JVMs. A tester who had not written the code showed the price: on 6,000 MB a default cluster's workers went from 901 to 384 MB,
 and a window view that had fitted was stopped with `54000`, since a partition can't spill. It was undone, and the limit is 360 MB again. The tester's script is not kept: it then inserts a row that changes the whole window, which passes 360 MB on the build before the cut too. Every role's limits are shares of its heap, so a cut anywhere refuses something that works today.
@@ -54,9 +55,5 @@ One run each, on 32 cores at a load of about 100. Shared classes, which the laun
 | shrinking heaps, and the workers cut | no | 3,745 |
 | the same, and the collection within 10 s | not noted | 3,183 |
 
-**Test.** `HeapWatchTest.whatALoadLeavesBeyondThePlanIsCollectedOnce`, seen failing without the fix. Only the script shows the shrinking.
-
-**Cost.** A full collection of such a heap took 40 to 200 ms, and there are a few more of them.
-
-**Open.** The plan still doesn't count the floors, so it holds only while the workers and gateways leave part of their heaps unused. The 28 nodes of three sources, planned for 4,000 MB, took 4,515 under a load of their tables alone.
+**Open** (`small-plan-is-exceeded`, `plan-below-the-smallest-heaps-is-exceeded`). All four causes stand. The plan doesn't count the floors, so it holds only while the workers and gateways leave part of their heaps unused. The 28 nodes of three sources, planned for 4,000 MB, took 4,515 with shrinking heaps, under a load of their tables alone.
 What is live under load already fills 128 MB, and refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.

@@ -25,11 +25,6 @@ final class JvmOptions {
 
     private static final String ZGC = "-XX:+UseZGC";
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
-
-    /** By default the serial collector keeps a heap until 70% is free, so a node holds on to three times what is live. */
-    private static final List<String> SHRINKING =
-            List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=20", "-XX:-ShrinkHeapInSteps");
-
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
     private JvmOptions() {}
@@ -61,9 +56,6 @@ final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(crowded ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
-        if (options.containsAll(SERIAL_COLLECTOR) && node.role() != Role.CONTROLLER) {
-            options.addAll(SHRINKING);
-        }
         options.addAll(crowded ? FIRST_COMPILER : compiler(node.role(), config, machine));
         if (crowded) {
             options.add("-XX:ActiveProcessorCount=1");

@@ -10,7 +10,7 @@ class HeapWatchTest {
     private final List<Long> collectedAt = new ArrayList<>();
     private long live;
     private long garbage;
-    private final HeapWatch watch = new HeapWatch(100, 160, () -> live + garbage, () -> {
+    private final HeapWatch watch = new HeapWatch(100, () -> live + garbage, () -> {
         collectedAt.add(live + garbage);
         garbage = 0;
     });
@@ -39,22 +39,5 @@ class HeapWatchTest {
         garbage = 0;
         litter(100);
         assertThat(collectedAt).containsExactly(201L, 101L);
-    }
-
-    @Test
-    void whatALoadLeavesBeyondThePlanIsCollectedOnce() {
-        HeapWatch small = new HeapWatch(128 << 20, 160 << 20, () -> live + garbage, () -> {
-            collectedAt.add((live + garbage) >> 20);
-            garbage = 0;
-        });
-        live = 130 << 20;
-        small.run();
-        for (long left : List.of(100L, 20L)) {
-            garbage = left << 20;
-            for (int period = 0; period < 300; period++) {
-                small.run();
-            }
-        }
-        assertThat(collectedAt).containsExactly(130L, 230L);
     }
 }
