@@ -18,8 +18,8 @@ The item is now a column of its own until the keys have been matched (`Windows.s
 
 **Failed attempts.** Taking the first key for every sort broke queries where only one key is in every set. Telling those apart everywhere then broke a window's own items, which are computed below it.
 
-**Still open.** A tester who had not written the code found that keys which differ only by a cast that changes no value, such as `v` and `v::text`, differ in a window too (`keys-alike-by-a-cast-that-changes-nothing`).
-By reading, `Simplified` keeps such casts, so the refusal doesn't see them. No fix was tried.
+**Casts.** A tester who had not written the code found that keys which differ only by a cast that changes no value, such as `v` and `v::text`, differ in a window too (`keys-alike-by-a-cast-that-changes-nothing`).
+`Simplified` keeps such casts, so the refusal didn't see them. It now does, for either key, though some of those queries were answered rightly. Of 420 such queries and controls, 144 are refused and none differs.
 
 **Test.** Lines of `answers.sql` and `unsupported.sql`, which failed before. Of 8,702 random queries, 347 are refused, 23 fail in PostgreSQL, 16 differ only in ties, and the rest agree.
 

@@ -38,3 +38,5 @@ SELECT ROW(a) IS DISTINCT FROM NULL FROM s.t
 UPDATE s.t SET a = 1 RETURNING old.a
 SELECT count(*) OVER (PARTITION BY NOT a >= 2) FROM s.t GROUP BY ROLLUP (a < 2, NOT a >= 2)
 SELECT DISTINCT a < 2, NOT a >= 2 FROM s.t GROUP BY ROLLUP (a < 2, NOT a >= 2)
+SELECT rank() OVER (ORDER BY v) FROM (SELECT a::varchar(5) AS v FROM s.t) k GROUP BY GROUPING SETS (v::text, v)
+SELECT rank() OVER (ORDER BY n) FROM (SELECT a::numeric(6, 2) AS n FROM s.t) k GROUP BY CUBE (n::numeric, n)

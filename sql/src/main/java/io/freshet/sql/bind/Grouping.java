@@ -135,8 +135,11 @@ final class Grouping {
      * PostgreSQL compares neighbours that it has sorted by that first one, so its answer depends on how its sort leaves ties.
      */
     Expr compared(Expr value) {
-        Expr first = simplified.firstAlike(value);
-        if (!first.equals(value) && !isStored() && sets.stream().anyMatch(set -> has(set, first) != has(set, value))) {
+        if (!isStored()
+                && simplified
+                        .sortedFor(value)
+                        .anyMatch(other -> !other.equals(value)
+                                && sets.stream().anyMatch(set -> has(set, other) != has(set, value)))) {
             throw SqlException.unsupported(
                     "a window or DISTINCT over a grouping key that simplifies to the same as another");
         }

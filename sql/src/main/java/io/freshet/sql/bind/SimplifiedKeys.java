@@ -3,8 +3,10 @@ package io.freshet.sql.bind;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
  * same form it finds the first among the results and the order's items, which so stands for the others too.
  */
 final class SimplifiedKeys {
+    private static final Set<SqlType> STRINGS = Set.of(SqlType.TEXT, SqlType.VARCHAR);
+
     /** Once the rows are grouped, a key that every set has is unlike one that some set leaves out. */
     private record GroupedForm(Expr simple, boolean inEverySet) {}
 
@@ -24,6 +28,9 @@ final class SimplifiedKeys {
     private final Map<Expr, Column> replacements = new HashMap<>();
 
     private final Map<Expr, Expr> firstsAlike = new HashMap<>();
+
+    /** Each key's form without the casts that change no value, which a sort doesn't see. */
+    private final Map<Expr, GroupedForm> sortedForms = new HashMap<>();
 
     SimplifiedKeys(Predicate<Column> isInEverySet) {
         this.isInEverySet = isInEverySet;
@@ -38,6 +45,26 @@ final class SimplifiedKeys {
         Column first = firsts.computeIfAbsent(simple, _ -> key);
         Stream.of(simple, key).filter(form -> !form.equals(first)).forEach(form -> replacements.put(form, first));
         firstsAlike.put(key, groupedFirsts.computeIfAbsent(new GroupedForm(simple, isInEverySet.test(key)), _ -> key));
+        Expr sorted = Exprs.transform(Unwritten.plain(simple), SimplifiedKeys::withoutRelabelling);
+        sortedForms.put(key, new GroupedForm(sorted, isInEverySet.test(key)));
+    }
+
+    /** The keys that PostgreSQL may sort by in place of this value. */
+    Stream<Expr> sortedFor(Expr value) {
+        GroupedForm form = sortedForms.get(value);
+        return Stream.concat(
+                Stream.of(firstAlike(value)),
+                sortedForms.keySet().stream()
+                        .filter(key -> sortedForms.get(key).equals(form)
+                                && !firstAlike(key).equals(firstAlike(value))));
+    }
+
+    private static Expr withoutRelabelling(Expr node) {
+        if (!(node instanceof Expr.Cast(Expr operand, SqlType type, boolean _))) {
+            return node;
+        }
+        SqlType from = operand.type().withoutModifier();
+        return type.equals(from) || (STRINGS.contains(type) && STRINGS.contains(from)) ? operand : node;
     }
 
     /** Whether no expression would be changed. */
