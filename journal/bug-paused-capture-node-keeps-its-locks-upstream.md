@@ -16,4 +16,4 @@ and had neither the mark nor the limit. It now has both, and `PostgresFiltersTes
 
 **Cost.** Two statements for each copying session, and one for each server at a change of leader. A copy whose log takes nothing for 60 s starts again.
 
-**Left.** With every capture node paused or cut off during a copy, DDL on that table waits for up to 60 s. A shorter limit would keep a copy from ending on a slow disk.
+**Open** (`paused-capture-nodes-keep-their-locks-for-a-minute`). With every capture node paused or cut off during a copy, DDL on that table waits for up to 60 s. A shorter limit would keep a copy from ending on a slow disk.

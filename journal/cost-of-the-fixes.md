@@ -14,4 +14,15 @@ Lumen at full size, steady, for 30 s after 30 s of warming up. Each commit took 
 | `6086a119` beside it | 16.1, 15.5, 15.1 | 136, 74, 71 | 267, 167, 195 |
 
 The medians of the cores are 3%, 2%, 6% and 2% above the release's. The third is outside the spread of its own runs, and the gateways have the largest part of it. No answer was wrong. The five runs with a p99
-over 100 ms had a busy host, but the one with 96 ms did not, and is unexplained. [The fault scenarios](bug-time-limits-at-full-load.md) were not timed beside the release. What each fix costs in availability or formats is in its own `bug-` file.
+over 100 ms had a busy host, but the one with 96 ms did not, and is unexplained. What each fix costs in availability or formats is in its own `bug-` file.
+
+## Through three failures
+
+`./freshet bench --json --check-every 20 --scenario three-failures`, in turns, on new seeds. Each commit ran its own driver. [The other scenarios](bug-time-limits-at-full-load.md) were not timed beside the release.
+
+| | recovery, s | cores | seconds of vCPUs that waited for the host |
+| --- | --- | --- | --- |
+| `41958d1f` | 7.5, 8.2, 8.8 | 17.4, 17.3, 17.5 | 16, 1, 30 |
+| `6086a119` beside it | 7.6, 9.5, 9.8 | 17.3, 17.0, 17.2 | 22, 12, 24 |
+
+All six miss the limit of 5 s, and the ranges overlap. Each recomputed 115 answers, and found none wrong and no phantom. In each, leases were granted as the zombie woke, so none proves that it would have been refused.
