@@ -18,12 +18,14 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeFolderTest {
-    @TempDir
+    /** The collector closes a map at any time, which may be while its files are being deleted. */
+    @TempDir(deletionStrategy = IgnoreFailures.class)
     Path scratch;
 
     @ParameterizedTest

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 
 /** The files of a map that are not tables: its manifest above all. */
 class RocksFilesTest {
@@ -26,7 +27,8 @@ class RocksFilesTest {
 
     private final List<Throwable> reported = new ArrayList<>();
 
-    @TempDir
+    /** The collector closes a map at any time, which may be while its files are being deleted. */
+    @TempDir(deletionStrategy = IgnoreFailures.class)
     Path folder;
 
     private FolderDisk disk;
