@@ -4,8 +4,8 @@
 
 **Cause, by reading.** A map has no `close`. RocksDB is closed and its folder deleted on the cleaner's thread, once the collector finds the map, and that raced with JUnit's deletion.
 
-**Fix.** The four test classes that make real maps ignore a failure to delete their folders. No assertion has changed.
+**Fix.** The test keeps its map from the collector. No assertion has changed. A first try had JUnit ignore failed deletions, which our version of it can't.
 
 **Test.** None. The race was not reproduced.
 
-**Cost.** A few small files may be left in the temporary folder.
+**Left.** Three other test classes make real maps. By reading they can race so too, but none has been seen to.

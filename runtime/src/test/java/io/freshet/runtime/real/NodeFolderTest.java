@@ -13,19 +13,21 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeFolderTest {
-    /** The collector closes a map at any time, which may be while its files are being deleted. */
-    @TempDir(deletionStrategy = IgnoreFailures.class)
+    /** The collector would close a map at any time, which may be while its files are being deleted. */
+    private static final List<DiskMap> KEPT_OPEN = new ArrayList<>();
+
+    @TempDir
     Path scratch;
 
     @ParameterizedTest
@@ -77,7 +79,8 @@ class NodeFolderTest {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
             disk.open("outer/inner/empty").close();
-            saved = disk.saveMap(disk.newMap(), "maps/1.");
+            KEPT_OPEN.add(disk.newMap());
+            saved = disk.saveMap(KEPT_OPEN.getLast(), "maps/1.");
             recording.dump(events);
         }
         List<String> synced = RecordingFile.readAllEvents(events).stream()

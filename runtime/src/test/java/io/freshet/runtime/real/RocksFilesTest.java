@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 
 /** The files of a map that are not tables: its manifest above all. */
 class RocksFilesTest {
@@ -27,8 +26,7 @@ class RocksFilesTest {
 
     private final List<Throwable> reported = new ArrayList<>();
 
-    /** The collector closes a map at any time, which may be while its files are being deleted. */
-    @TempDir(deletionStrategy = IgnoreFailures.class)
+    @TempDir
     Path folder;
 
     private FolderDisk disk;

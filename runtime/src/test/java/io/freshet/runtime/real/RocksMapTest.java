@@ -18,15 +18,13 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 
 class RocksMapTest {
     private static final int ENTRIES = 5000;
 
     private static final String SAVED = "saved/one-";
 
-    /** The collector closes a map at any time, which may be while its files are being deleted. */
-    @TempDir(deletionStrategy = IgnoreFailures.class)
+    @TempDir
     Path folder;
 
     @Test

@@ -16,7 +16,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,8 +28,7 @@ class DiskMapModelTest {
 
     private record Kept(DiskMap.Snapshot snapshot, NavigableMap<Integer, Integer> entries) {}
 
-    /** The collector closes a map at any time, which may be while its files are being deleted. */
-    @TempDir(deletionStrategy = IgnoreFailures.class)
+    @TempDir
     Path folder;
 
     static LongStream seeds() {
