@@ -6,6 +6,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -55,7 +56,7 @@ final class SimplifiedKeys {
         return Stream.concat(
                 Stream.of(firstAlike(value)),
                 sortedForms.keySet().stream()
-                        .filter(key -> sortedForms.get(key).equals(form)
+                        .filter(key -> Objects.equals(sortedForms.get(key), form)
                                 && !firstAlike(key).equals(firstAlike(value))));
     }
 
