@@ -1,6 +1,6 @@
 # A huge row unseats its source's primary
 
-**How it showed.** `MemoryTest.aRowOfNearlyTheLargestSizeIsUpdated` failed twice with "the primary was lost twice while it had this request", both times at a load of over 80 on 32 cores. The developer then updated a row of 14 MB
+**How it showed.** `MemoryTest.aRowOfNearlyTheLargestSizeIsUpdated` failed three times with "the primary was lost twice while it had this request", at loads of about 70 or more on 32 cores, the last time with the shrinking undone. The developer then updated a row of 14 MB
 30 times, on a plan of 4,000 MB, with the collectors' logs on, at a load of about 90.
 
 | | updates that failed | full collections of the three voters | the longest, ms | elections |

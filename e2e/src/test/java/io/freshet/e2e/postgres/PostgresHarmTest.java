@@ -234,13 +234,13 @@ class PostgresHarmTest {
     @Test
     void aReadWaitsForASourceThatACopyHasSlowed() throws InterruptedException {
         try (Following source = Following.start(
-                "crowded",
+                "slowing",
                 Following.shared(2),
                 "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
                 "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t",
                 "CREATE TABLE late (id int PRIMARY KEY, pad text)",
                 "INSERT INTO late SELECT i, repeat('x', 1000) FROM generate_series(1, 20000) i")) {
-            source.read("TABLE crowded.t");
+            source.read("TABLE slowing.t");
             Relay relay = source.servers.relay(source.servers.standby());
             CompletableFuture<List<String>> read;
             try {
@@ -248,7 +248,7 @@ class PostgresHarmTest {
                 source.write("ALTER PUBLICATION freshet ADD TABLE late");
                 source.awaitStatus("snapshot_rows > 0", "t");
                 relay.setDelay(Duration.ofMillis(700));
-                read = CompletableFuture.supplyAsync(() -> source.read("TABLE crowded.t"));
+                read = CompletableFuture.supplyAsync(() -> source.read("TABLE slowing.t"));
                 Thread.sleep(Duration.ofSeconds(7));
             } finally {
                 relay.setDelay(Duration.ZERO);

@@ -57,7 +57,7 @@ class PostgresMigrationsTest {
                         "CREATE TABLE t (id int PRIMARY KEY, hall int NOT NULL); INSERT INTO t VALUES (1, 7)",
                         "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, hall); INSERT INTO t VALUES (1, 8)"),
                 Arguments.of(
-                        "moved",
+                        "moved_back",
                         "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLES IN SCHEMA public; CREATE SCHEMA away;"
                                 + plain,
                         "ALTER TABLE t SET SCHEMA away; INSERT INTO away.t VALUES (1, 1, 1); ALTER TABLE away.t SET SCHEMA public"));
