@@ -13,7 +13,7 @@ A moment that nobody has seen is taken again, up to three times. Otherwise it is
 **Test.** `ReadsAtThePrimarySimulationTest`, seen failing without the fix, and `wrong/transaction-that-writes-sees-orphans`, which passes.
 
 **Cost.** Two more round trips for such a statement, and a read of the log if one of its tables may have changed. It needs the controller, and then a replica of the written source. A tester counted 61 such statements in 5 s against 146 before, in one run on a busy machine.
-Beside a busy PostgreSQL source one took up to 3.3 s, since a moment asks every source. While the other source is away, [a lone one waits](bug-write-that-joins-a-source-that-is-away-waits-without-a-word.md).
+Beside a busy PostgreSQL source one took up to 3.3 s, since a moment asks every source. While the other source is away, [a lone one waited without end](bug-write-that-joins-a-source-that-is-away-waits-without-a-word.md).
 
 **Two faults of the first version**, found by another tester who had not written the code. A table or column that was made again after the moment changes no row, so orphans were still committed
 (`wrong/transaction-that-writes-sees-a-table-that-was-made-again`). Names are now checked for these reads too. And a commit to any other table sent the statement to the replicas, so it hung while they were paused.

@@ -106,6 +106,26 @@ class ReadsAtThePrimarySimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"shipped", "b.shipments"})
+    void aLoneWriteWaitsOnlyAWhileForASourceThatIsAway(String shipments) {
+        String write = "INSERT INTO a.notes SELECT id FROM a.bought JOIN " + shipments + " USING (id)";
+        ship(1);
+        succeed("TABLE shipped");
+        List<String> voters = sim.config().sourceVoters("b");
+        voters.forEach(voter -> sim.node(voter).pause());
+        SqlClient.Answer refusal = client.run(write);
+        assertThat(refusal.state()).isEqualTo("57P03");
+        assertThat(refusal.message()).contains("source \"b\"");
+
+        List<SqlClient.Answer> answers = send(write);
+        sim.runFor(ofSeconds(2));
+        voters.forEach(voter -> sim.node(voter).resume());
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(answers.getFirst().state()).isNull();
+        assertThat(succeed("SELECT count(*) FROM a.notes")).isEqualTo("1");
+    }
+
     @Test
     void aTableWaitsForAFrontierThatIsYetToCome() {
         ship(1);

@@ -119,7 +119,7 @@ final class InputReader {
             CompletableFuture<List<Answer>> opened = snapshot.read(
                     job,
                     sources,
-                    scope.minFrontier(),
+                    scope,
                     agreement::mayTryAnother,
                     at -> Futures.attempt(() -> {
                         requireCopied(at.moment());

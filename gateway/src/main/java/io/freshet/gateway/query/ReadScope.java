@@ -32,6 +32,9 @@ public interface ReadScope {
         return writesTo(source);
     }
 
+    /** Hears that a read is about to fail with 40001 because its moment lacks this source. */
+    default void noteAbsent(String source) {}
+
     /** Reads at the source's primary, as part of the transaction, and gives the rows of each read, which the job holds. */
     CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads);
 }

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One real moment for several reads. It is taken by the first of them, so it holds every commit made before that. */
 public final class Snapshot implements AutoCloseable {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-    private static final Duration SOURCE_PATIENCE = Duration.ofSeconds(5);
+    /** The pause before another moment is taken. */
+    public static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+    /** How long a statement that waits for a source goes on taking moments that lack it. */
+    public static final Duration SOURCE_PATIENCE = Duration.ofSeconds(5);
 
     private final Cluster cluster;
     private @Nullable Pinned pinned;
@@ -40,22 +43,24 @@ public final class Snapshot implements AutoCloseable {
 
     /**
      * Runs reads of these sources at the moment. Until a read has succeeded nobody has seen the moment, so a later one
-     * is taken if it is behind {@code atLeast}, or if a view was still filling at it.
+     * is taken if it is behind the scope's least frontier, or if a view was still filling at it.
      *
      * @param mayTryAnother asked after each conflict of the reads
      */
     <T> CompletableFuture<T> read(
             Job job,
             Collection<String> sources,
-            Frontier atLeast,
+            ReadScope scope,
             BooleanSupplier mayTryAnother,
             Function<Pinned, CompletableFuture<T>> reads) {
+        Frontier atLeast = scope.minFrontier();
         return take(job).thenCompose(at -> {
             for (String source : sources) {
                 if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
                     close();
-                    return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, atLeast, mayTryAnother, reads));
+                    return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
                 } else if (!at.moment.frontier().has(source)) {
+                    scope.noteAbsent(source);
                     throw conflict("this transaction's moment lacks source \"" + source + "\", which did not answer");
                 }
             }
@@ -71,8 +76,7 @@ public final class Snapshot implements AutoCloseable {
                             return CompletableFuture.failedFuture(failure);
                         }
                         close();
-                        return job.sleep(RETRY_DELAY)
-                                .thenCompose(_ -> read(job, sources, atLeast, mayTryAnother, reads));
+                        return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
                     });
         });
     }

@@ -56,6 +56,10 @@ public final class Transaction implements ReadScope {
     @Nullable
     String aim;
 
+    /** The source that a read's moment has lacked. */
+    @Nullable
+    String absent;
+
     private @Nullable TransactionId id;
     private Standing standing = ABORTED;
     private @Nullable Snapshot snapshot;
@@ -263,6 +267,11 @@ public final class Transaction implements ReadScope {
     @Override
     public boolean willWriteTo(String source) {
         return sources.target() == null ? !readOnly && source.equals(aim) : writesTo(source);
+    }
+
+    @Override
+    public void noteAbsent(String source) {
+        absent = source;
     }
 
     @Override

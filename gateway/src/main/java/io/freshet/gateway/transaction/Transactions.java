@@ -8,6 +8,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
 import io.freshet.sql.ast.Command.TransactionModes;
@@ -176,6 +177,7 @@ public final class Transactions {
         }
         // The commands before it, such as SET, are not run again.
         Runnable restart = restart();
+        Absences absences = new Absences(cluster.env());
         CompletableFuture<T> outcome = new CompletableFuture<>();
         return Futures.repeat(() -> Futures.attempt(statement)
                         .thenCompose(result -> commit(job).thenApply(_ -> !outcome.complete(result)))
@@ -183,11 +185,17 @@ public final class Transactions {
                             if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
                                 return CompletableFuture.failedFuture(failure);
                             }
+                            String absent = current == null ? null : current.absent;
+                            absences.note(absent);
                             restart.run();
-                            expectRerun(reruns + 1);
+                            // Going first can't bring a source back, and would hold up other writers meanwhile.
+                            expectRerun(absent == null ? reruns + 1 : reruns);
                             current().startStatement(true);
                             return Futures.againAfter(job.sleep(
-                                    Duration.ofMillis(cluster.env().random().nextInt(5))));
+                                    absent == null
+                                            ? Duration.ofMillis(
+                                                    cluster.env().random().nextInt(5))
+                                            : Snapshot.RETRY_DELAY));
                         }))
                 .thenCompose(_ -> outcome);
     }
