@@ -79,9 +79,6 @@
                     <exclude>**/simulation/*</exclude>
                     <exclude>**/*$*</exclude>
                   </excludes>
-                  <systemPropertyVariables>
-                    <e2e.forks>${e2e.forks}</e2e.forks>
-                  </systemPropertyVariables>
                 </configuration>
               </execution>
               <execution>

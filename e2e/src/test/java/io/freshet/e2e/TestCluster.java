@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 /** A cluster of real processes on free ports, run through {@code ./freshet}, with two workers and faults allowed. */
 public final class TestCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int SPARE_PORTS = 16;
 
     private final Map<String, NodeProcesses.Pause> pauses = new ConcurrentHashMap<>();
     private final Path dir;
@@ -92,9 +93,10 @@ public final class TestCluster implements AutoCloseable {
         return Shared.CLUSTER;
     }
 
-    /** The layout on ports that are free, and that no test in another of this build's JVMs will choose. */
+    /** The layout on ports that are reserved until this JVM ends, as are the next few, for nodes that the test adds. */
     public static Layout onFreePorts(Layout layout) throws IOException {
-        return Ports.anywhereFree(layout, PortShare.OWN.part(), PortShare.PARTS);
+        Layout roomy = Ports.anywhereFree(layout.choosing(null, layout.workers() + SPARE_PORTS, null));
+        return layout.choosing(null, null, roomy.port());
     }
 
     /** Waits, generously, for something that must come about. */

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -23,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -38,11 +34,6 @@ public final class PostgresServer implements AutoCloseable {
     private static final String UNPRIVILEGED_USER = "nobody";
 
     private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
-    private static final int LEAST_PORT = 1100;
-    private static final int PORTS = 4000;
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
-
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final List<String> SETTINGS = List.of(
@@ -64,7 +55,7 @@ public final class PostgresServer implements AutoCloseable {
         this.password = password;
         folder = Files.createTempDirectory("freshet-postgres");
         data = folder.resolve("data");
-        port = freePort();
+        port = ReservedPorts.next();
         giveAway(folder);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
@@ -247,18 +238,6 @@ public final class PostgresServer implements AutoCloseable {
         Files.write(data.resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
         startAgain();
         return this;
-    }
-
-    /** Below the range that outgoing connections draw from, or one of those could take it while the server is down. */
-    private static int freePort() throws IOException {
-        while (true) {
-            int port = LEAST_PORT + Math.floorMod(NEXT_PORT.getAndIncrement(), PORTS);
-            try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return port;
-            } catch (BindException e) {
-                // Something else has it.
-            }
-        }
     }
 
     private static void giveAway(Path file) throws IOException {

@@ -1,6 +1,6 @@
 /**
- * Real PostgreSQL for tests to compare with. If it can't be found or started the test fails; nothing is skipped. Safe
- * on any thread.
+ * Real PostgreSQL for tests to compare with, and ports for tests' servers. If PostgreSQL can't be found or started the
+ * test fails; nothing is skipped. Safe on any thread.
  */
 @NullMarked
 package io.freshet.testkit;

@@ -25,6 +25,9 @@ import java.util.List;
  * one file and share it, where each would otherwise load and link thousands of classes for itself.
  */
 public final class Rehearsal {
+    /** It runs while the user's cluster starts, so it keeps off that one's address, whichever ports the user has named. */
+    private static final String HOST = "127.0.255.1";
+
     private static final List<String> SCRIPT = List.of(
             "SET statement_timeout = '60s'",
             "CREATE TABLE s.t (id bigint PRIMARY KEY, name text, price numeric(12, 2), at timestamp)",
@@ -43,7 +46,9 @@ public final class Rehearsal {
     public static void main(String[] args) throws IOException, SQLException {
         ClusterFolder folder = ClusterFolder.create(Path.of(args[0]));
         Layout layout = Ports.anywhereFree(new Layout(List.of("s"), 1, 2, 1, Layout.DEFAULT_PORT));
-        Logins.withNewPassword(ClusterConfig.of(layout.nodes())).save(folder.configFile());
+        List<NodeSpec> nodes =
+                layout.nodes().stream().map(node -> node.at(HOST, node.port())).toList();
+        Logins.withNewPassword(ClusterConfig.of(nodes)).save(folder.configFile());
         ClusterConfig config = ClusterConfig.load(folder.configFile());
         System.setProperty(Logging.LEVEL_PROPERTY, "info");
         for (NodeSpec node : config.nodes()) {

@@ -8,9 +8,8 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NodeProcess;
+import io.freshet.testkit.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +27,7 @@ class SteeringTest {
     /** Both starts are in this JVM, so they have one pid, as in a container. */
     @Test
     void seesARestartThatKeepsThePid() throws IOException {
-        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.controller(1, "127.0.0.1", freePort())));
+        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.controller(1, "127.0.0.1", ReservedPorts.next())));
         config.save(dir.resolve(ClusterConfig.FILE_NAME));
         try (Admin admin = new Admin(config);
                 Steering steering = new Steering(LocalCluster.open(dir), _ -> {})) {
@@ -48,11 +47,5 @@ class SteeringTest {
     private NodeProcess start(ClusterConfig config) throws IOException {
         return NodeProcess.start(
                 config, NODE, dir.resolve(NODE), _ -> () -> new NodeStatus(true, false, 0, ""), _ -> {});
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

@@ -7,10 +7,9 @@ import io.freshet.core.Frontier;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.real.FileTrees;
+import io.freshet.testkit.ReservedPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -182,11 +181,7 @@ class LifecycleTest {
         cluster.freshet("go-on", "--without", "shop-3").succeeded();
         assertServes();
 
-        int port;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
-        cluster.freshet("replace", "shop-3", "--port", port).succeeded();
+        cluster.freshet("replace", "shop-3", "--port", ReservedPorts.next()).succeeded();
         TestCluster.await(
                 "shop-3 is ready", () -> cluster.status("shop-3").get("ready").asBoolean());
         cluster.kill("shop-1");

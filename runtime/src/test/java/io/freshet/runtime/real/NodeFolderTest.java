@@ -7,9 +7,8 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Inheritance;
+import io.freshet.testkit.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -58,11 +57,7 @@ class NodeFolderTest {
         if (!before.equals("missing")) {
             Files.setPosixFilePermissions(Files.createDirectory(folder), PosixFilePermissions.fromString(before));
         }
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
-        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.worker(1, "127.0.0.1", port)));
+        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.worker(1, "127.0.0.1", ReservedPorts.next())));
         NodeProcess.start(config, "worker-1", folder, _ -> () -> new NodeStatus(true, false, 0, ""), _ -> {})
                 .close();
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))

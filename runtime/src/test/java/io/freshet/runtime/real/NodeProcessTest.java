@@ -17,9 +17,9 @@ import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.runtime.tls.Identity;
 import io.freshet.runtime.tls.Tls;
+import io.freshet.testkit.ReservedPorts;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -54,8 +54,9 @@ class NodeProcessTest {
 
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private final List<AutoCloseable> started = new ArrayList<>();
-    private ClusterConfig config = ClusterConfig.of(
-                    List.of(NodeSpec.worker(1, "127.0.0.1", freePort()), NodeSpec.worker(2, "127.0.0.1", freePort())))
+    private ClusterConfig config = ClusterConfig.of(List.of(
+                    NodeSpec.worker(1, "127.0.0.1", ReservedPorts.next()),
+                    NodeSpec.worker(2, "127.0.0.1", ReservedPorts.next())))
             .withAllowFaults(true);
 
     /** A link to worker-1, and what it has heard. */
@@ -229,7 +230,7 @@ class NodeProcessTest {
         before.send(1, 0);
         assertThat(before.next()).isOne();
 
-        NodeSpec heir = config.node("worker-2").at("127.0.0.1", freePort());
+        NodeSpec heir = config.node("worker-2").at("127.0.0.1", ReservedPorts.next());
         Membership moved = config.membership().apply(Membership.Change.joining(List.of(heir)));
         new AdminClient(tool(config)).announce(moved);
         assertThat(before.next()).isEqualTo(CLOSED);
@@ -244,8 +245,9 @@ class NodeProcessTest {
     @Test
     void aVoterThatWasReplacedWhileItWasDownHearsOfThatFromItsPeers() throws Exception {
         ClusterConfig first = config.withNodes(List.of(
-                NodeSpec.controller(1, "127.0.0.1", freePort()), NodeSpec.controller(2, "127.0.0.1", freePort())));
-        NodeSpec heir = first.node("controller-2").at("127.0.0.1", freePort());
+                NodeSpec.controller(1, "127.0.0.1", ReservedPorts.next()),
+                NodeSpec.controller(2, "127.0.0.1", ReservedPorts.next())));
+        NodeSpec heir = first.node("controller-2").at("127.0.0.1", ReservedPorts.next());
         config = first.with(first.membership().apply(Membership.Change.joining(List.of(heir))));
         start("controller-1");
         config = first;
@@ -359,13 +361,5 @@ class NodeProcessTest {
 
     private static <T> T on(Env env, Supplier<T> query) {
         return CompletableFuture.supplyAsync(query, env).join();
-    }
-
-    private static int freePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new AssertionError(e);
-        }
     }
 }
