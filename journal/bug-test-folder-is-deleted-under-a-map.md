@@ -4,8 +4,9 @@
 
 **Cause, by reading.** A map has no `close`. RocksDB is closed and its folder deleted on the cleaner's thread, once the collector finds the map, and that raced with JUnit's deletion.
 
-**Fix.** The test keeps its map from the collector. No assertion has changed. A first try had JUnit ignore failed deletions, which our version of it can't.
+**Fix.** The four test classes that make real maps put them under `target`, where JUnit deletes nothing (`BuildFolders`). No assertion has changed.
+A first try had JUnit ignore failed deletions, which our version of it can't. A second kept one test's map from the collector, and left the other three classes.
 
 **Test.** None. The race was not reproduced.
 
-**Left.** Three other test classes make real maps. By reading they can race so too, but none has been seen to.
+**Cost.** The tests' files stay until the next `./check`.

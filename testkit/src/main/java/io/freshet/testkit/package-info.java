@@ -1,5 +1,5 @@
 /**
- * Real PostgreSQL for tests to compare with, and ports for tests' servers. If PostgreSQL can't be found or started the
+ * Real PostgreSQL for tests to compare with, and ports and folders for them. If PostgreSQL can't be found or started the
  * test fails; nothing is skipped. Safe on any thread.
  */
 @NullMarked

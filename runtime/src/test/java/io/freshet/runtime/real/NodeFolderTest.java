@@ -7,27 +7,22 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Inheritance;
+import io.freshet.testkit.BuildFolders;
 import io.freshet.testkit.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeFolderTest {
-    /** The collector would close a map at any time, which may be while its files are being deleted. */
-    private static final List<DiskMap> KEPT_OPEN = new ArrayList<>();
-
-    @TempDir
-    Path scratch;
+    private final Path scratch = BuildFolders.next();
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
@@ -74,8 +69,7 @@ class NodeFolderTest {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
             disk.open("outer/inner/empty").close();
-            KEPT_OPEN.add(disk.newMap());
-            saved = disk.saveMap(KEPT_OPEN.getLast(), "maps/1.");
+            saved = disk.saveMap(disk.newMap(), "maps/1.");
             recording.dump(events);
         }
         List<String> synced = RecordingFile.readAllEvents(events).stream()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.core.Hashing;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
+import io.freshet.testkit.BuildFolders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The files of a map that are not tables: its manifest above all. */
 class RocksFilesTest {
@@ -26,8 +26,7 @@ class RocksFilesTest {
 
     private final List<Throwable> reported = new ArrayList<>();
 
-    @TempDir
-    Path folder;
+    private final Path folder = BuildFolders.next();
 
     private FolderDisk disk;
     private DiskMap map;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
+import io.freshet.testkit.BuildFolders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,15 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 class RocksMapTest {
     private static final int ENTRIES = 5000;
 
     private static final String SAVED = "saved/one-";
 
-    @TempDir
-    Path folder;
+    private final Path folder = BuildFolders.next();
 
     @Test
     void snapshotsCopiesAndSavedMapsKeepTheirOwnContents() {

@@ -6,6 +6,7 @@ import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import io.freshet.testkit.BuildFolders;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,8 +28,7 @@ class DiskMapModelTest {
 
     private record Kept(DiskMap.Snapshot snapshot, NavigableMap<Integer, Integer> entries) {}
 
-    @TempDir
-    Path folder;
+    private final Path folder = BuildFolders.next();
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("maps.seeds", 4));
