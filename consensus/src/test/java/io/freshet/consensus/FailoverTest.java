@@ -8,10 +8,12 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.sim.SimNode;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,27 @@ class FailoverTest {
         leader.resume();
         group.commit(1);
         assertThat(group.terms).hasSize(elections);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void membersThatAHugeCommandKeepsBusyCauseNoElection(boolean leaderIsBusy) {
+        group.commit(1);
+        group.sim.runFor(ofSeconds(1));
+        List<SimNode> busy = leaderIsBusy ? List.of(group.leader()) : group.followers();
+        proposeHugeCommand(group);
+        busy.forEach(SimNode::pause);
+        group.sim.runFor(ofMillis(1400));
+        busy.forEach(SimNode::resume);
+        group.commit(2);
+        assertThat(group.terms).hasSize(1);
+    }
+
+    @Test
+    void aHugeCommandExcusesNoDeathAndOnlySomeSilenceForAWhile() {
+        assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::kill)).isLessThan(ofMillis(450));
+        assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::pause)).isLessThan(ofMillis(2100));
+        assertThat(outageAfterHugeCommand(ofMillis(6500), SimNode::pause)).isLessThan(ofMillis(700));
     }
 
     @Test
@@ -154,6 +177,24 @@ class FailoverTest {
         other.commit(1);
         other.settle();
         assertThat(other.history).hasSize(101);
+    }
+
+    private static void proposeHugeCommand(SimulatedGroup group) {
+        byte[] command = ByteBuffer.allocate(14 << 20).putLong(-1).array();
+        group.member(group.leader().name()).group.propose(command, _ -> {});
+        group.sim.runFor(ofMillis(10));
+    }
+
+    private static Duration outageAfterHugeCommand(Duration delay, Consumer<SimNode> fault) {
+        SimulatedGroup group = new SimulatedGroup(1);
+        group.commit(1);
+        group.sim.runFor(ofSeconds(1));
+        proposeHugeCommand(group);
+        group.sim.runFor(delay);
+        Duration start = group.sim.elapsed();
+        fault.accept(group.leader());
+        group.commit(1);
+        return group.sim.elapsed().minus(start);
     }
 
     private static Duration worstOutage(BiConsumer<SimulatedGroup, SimNode> fault) {

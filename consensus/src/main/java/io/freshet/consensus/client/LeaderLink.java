@@ -37,6 +37,9 @@ public final class LeaderLink<Q, R> {
         /** The session was full or silent, and can be written to again. */
         default void onWritable() {}
 
+        /** This run of a member has answered, whether or not it leads. */
+        default void onGreeting(String member, long run) {}
+
         /** The leader's clock has been read. Only a {@link LeaderWriter}'s session hears of that. */
         default void onReading(long leaderNanos) {}
     }
@@ -210,6 +213,7 @@ public final class LeaderLink<Q, R> {
         @Override
         public void onMessage(SessionFrame frame) {
             switch (frame) {
+                case SessionFrame.Greeting(long run) -> listener.onGreeting(link.peer(), run);
                 case SessionFrame.Welcome welcome -> welcomed(this, welcome.term());
                 case SessionFrame.Heartbeat _, SessionFrame.Relax _, SessionFrame.Identify _, SessionFrame.Renew _ ->
                     heard();

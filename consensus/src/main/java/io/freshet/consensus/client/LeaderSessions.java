@@ -17,6 +17,7 @@ public final class LeaderSessions {
     private static final long NOT_LEADING = -1;
 
     private final Env env;
+    private final SessionFrame greeting;
     private final Set<Session<?, ?>> sessions = new LinkedHashSet<>();
     private final Map<Long, Session<?, ?>> latestOfWriter = new HashMap<>();
     private long term = NOT_LEADING;
@@ -24,6 +25,7 @@ public final class LeaderSessions {
     /** The sessions of a member that does not lead yet. */
     public LeaderSessions(Env env) {
         this.env = env;
+        this.greeting = new SessionFrame.Greeting(env.random().nextLong());
         env.every(SessionFrame.HEARTBEAT, () -> sessions.forEach(Session::beat));
     }
 
@@ -32,6 +34,7 @@ public final class LeaderSessions {
         env.network().serve(SessionFrame.carrying(protocol), link -> {
             Session<Q, R> session = new Session<>(link, protocol, acceptor);
             sessions.add(session);
+            link.send(greeting);
             if (term != NOT_LEADING) {
                 session.begin();
             }

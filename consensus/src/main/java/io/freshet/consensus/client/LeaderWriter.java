@@ -36,9 +36,6 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     /** After a longer pause of this process, the lack of a receipt might only mean that it has been forgotten. */
     private static final long MAX_INQUIRY_NANOS = Duration.ofMinutes(1).toNanos();
 
-    /** A request that ends whoever runs it must not be taken to every voter in turn. */
-    private static final int MAX_LOST_LEADERS = 2;
-
     /** What a leader sends about a request. */
     public interface Reply {
         long id();
@@ -68,6 +65,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private final long writerId;
     private final LeaderLink<Q, R> link;
     private final Timer ticker;
+    private final Tenures tenures = new Tenures();
 
     /** In the order of their ids. */
     private final Long2ObjectLinkedOpenHashMap<WriteRequest<Q, R>> unanswered = new Long2ObjectLinkedOpenHashMap<>();
@@ -83,7 +81,6 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private long leaseEndNanos;
 
     private long sessions;
-    private String sessionMember = "";
     private long nextId;
     private boolean closed;
 
@@ -241,7 +238,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             attempt = request.sent ? Stamp.Attempt.REPEAT : Stamp.Attempt.FIRST;
         }
         request.sent = true;
-        request.noteSentTo(sessionMember);
+        request.noteSentTo(tenures.current());
         link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt)));
     }
 
@@ -313,28 +310,29 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             link.sendFrame(new SessionFrame.Identify(writerId, ++sessions));
             onNewSession.run();
             unsent.clear();
-            sessionMember = member;
-            List<WriteRequest<Q, R>> suspects = new ArrayList<>();
+            tenures.onConnected(member);
+            List<Runnable> cancels = new ArrayList<>();
             for (WriteRequest<Q, R> request : unanswered.values()) {
                 if (request.revoked != null) {
                     transmit(request);
-                } else if (request.leadersBesides(member) < MAX_LOST_LEADERS) {
-                    unsent.add(request);
                 } else {
-                    suspects.add(request);
+                    Tenures.suspicion(leader, request.leadersBesides(tenures.current()))
+                            .ifPresentOrElse(
+                                    reason -> cancels.add(() -> cancel(request, reason)), () -> unsent.add(request));
                 }
             }
-            suspects.forEach(request -> cancel(
-                    request,
-                    new SqlError(
-                            SqlState.CANNOT_CONNECT_NOW,
-                            leader + " was lost twice while it had this request",
-                            "Nothing was committed. If this happens again, the request may be the cause.")));
+            cancels.forEach(Runnable::run);
+        }
+
+        @Override
+        public void onGreeting(String member, long run) {
+            tenures.onGreeting(member, run);
         }
 
         @Override
         public void onDisconnected() {
             reading = null;
+            tenures.onDisconnected();
         }
 
         @Override

@@ -9,7 +9,7 @@ sealed interface SessionFrame {
     /** How often a leader shows that it is alive on a session that is otherwise quiet. */
     Duration HEARTBEAT = Duration.ofMillis(75);
 
-    /** The member leads in this term, and the session has begun. A member that does not lead yet sends nothing. */
+    /** The member leads in this term, and the session has begun. A member that does not lead yet sends only its {@link Greeting}. */
     @Tag(1)
     record Welcome(long term) implements SessionFrame {}
 
@@ -36,6 +36,10 @@ sealed interface SessionFrame {
     /** The writer has had this {@link Reading}, and still wants every commit that it has not taken back. */
     @Tag(7)
     record Renew(long nanos) implements SessionFrame {}
+
+    /** What a member sends first on every link. {@code run} differs after each restart. */
+    @Tag(8)
+    record Greeting(long run) implements SessionFrame {}
 
     /** The protocol of the links that carry sessions of another. */
     static Protocol<SessionFrame, SessionFrame> carrying(Protocol<?, ?> protocol) {

@@ -1,8 +1,11 @@
 package io.freshet.consensus.client;
 
+import io.freshet.consensus.client.Tenures.Tenure;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.runtime.Timer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a {@link LeaderWriter}, from when it is made until it is answered, over any number of sessions. */
@@ -20,19 +23,18 @@ public abstract class WriteRequest<Q, R> {
 
     Timer deadline = () -> {};
 
-    /** The member that it was last sent to, and how often that has been another than the time before. */
-    private @Nullable String member;
+    /** The leaders that it has been sent to, in order. */
+    private final List<Tenure> leaders = new ArrayList<>(1);
 
-    private int members;
-
-    final void noteSentTo(String leader) {
-        members += leader.equals(member) ? 0 : 1;
-        member = leader;
+    final void noteSentTo(Tenure leader) {
+        if (!leaders.contains(leader)) {
+            leaders.add(leader);
+        }
     }
 
-    /** How many leaders it has been sent to, without an answer, before the term of this one. */
-    final int leadersBesides(String leader) {
-        return leader.equals(member) ? members - 1 : members;
+    /** The leaders before this one that it has been sent to, without an answer. */
+    final List<Tenure> leadersBesides(Tenure leader) {
+        return leaders.stream().filter(each -> !each.equals(leader)).toList();
     }
 
     /** Whether running it may change the log. */

@@ -48,7 +48,11 @@ final class Proposals<R> {
         waiting.add(new Proposal<>(command, callback));
         waitingBytes += command.length;
         backlogBytes += command.length;
-        wake();
+        if (engine.announce(command.length)) {
+            env.afterNextPoll(this::wake); // The warning must leave before the copying starts.
+        } else {
+            wake();
+        }
     }
 
     /** Sees to it that an entry is made when one is due. */

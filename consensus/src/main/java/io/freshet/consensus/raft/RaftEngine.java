@@ -70,6 +70,9 @@ public final class RaftEngine {
     private final Tuning tuning;
     private final Host host;
     private final RaftClock clock;
+    private final Burden burden;
+    private final List<String> others;
+    private final Map<String, Long> heardAt = new HashMap<>();
     private final LoopExecutor executor;
     private final CommitWindow window;
     private final RaftNodeImpl node;
@@ -86,6 +89,9 @@ public final class RaftEngine {
         this.tuning = tuning;
         this.host = host;
         this.clock = new RaftClock(env);
+        this.burden = new Burden(clock);
+        this.others =
+                members.stream().filter(name -> !name.equals(env.self().name())).toList();
         this.executor = new LoopExecutor(env, this::afterTasks);
         this.window = new CommitWindow(tuning.windowBytes(), env.random());
         this.lastTermWithLeader = ledger.term();
@@ -129,6 +135,17 @@ public final class RaftEngine {
                 !node.replicate(new Payload(commands, null)).isCompletedExceptionally(), "MicroRaft refused an entry");
     }
 
+    /** Warns the group if a command of this size will keep its members busy for long. Returns whether it will. */
+    public boolean announce(long bytes) {
+        if (!Burden.isHeavy(bytes)) {
+            return false;
+        }
+        burden.expect(bytes);
+        heardAt.forEach(this::waitForFollower);
+        others.forEach(member -> host.send(member, new RaftMessage.Heavy(bytes)));
+        return true;
+    }
+
     /** Gives up the lead. */
     public void resign() {
         executor.execute(() -> node.toFollower(state.term()));
@@ -144,6 +161,10 @@ public final class RaftEngine {
             case RaftMessage.Vote vote -> counted(sender, vote);
             case RaftMessage.Rejected rejected -> executor.execute(() -> rejected(sender, rejected));
             case RaftMessage.Behind behind -> behind(member, behind);
+            case RaftMessage.Heavy(long bytes) -> {
+                burden.expect(bytes);
+                heardFromLeader(member, state.term());
+            }
         }
     }
 
@@ -152,13 +173,19 @@ public final class RaftEngine {
         boolean following = term == state.term() && member.equals(leader());
         if (following) {
             node.leaderHeartbeatReceived();
+            graceUntil = Math.max(graceUntil, clock.millis() + burden.excusedMillis());
         }
         return following;
     }
 
     /** Notes that a follower is alive, however slow its disk may be. */
     public void heardFromFollower(String member) {
-        long until = clock.millis() + RaftClock.toMillis(LEADER_PATIENCE);
+        heardAt.put(member, clock.millis());
+        waitForFollower(member, clock.millis());
+    }
+
+    private void waitForFollower(String member, long lastHeard) {
+        long until = lastHeard + RaftClock.toMillis(LEADER_PATIENCE) + burden.excusedMillis();
         withFollower(new Endpoint(member), follower -> follower.responseReceived(NO_SEQUENCE, until));
     }
 
@@ -257,7 +284,7 @@ public final class RaftEngine {
         }
         if (state.term() > lastTermWithLeader) {
             lastTermWithLeader = state.term();
-            graceUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
+            graceUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE) + burden.excusedMillis();
         }
         if (!isLeader() && clock.millis() < graceUntil) {
             node.leaderHeartbeatReceived();

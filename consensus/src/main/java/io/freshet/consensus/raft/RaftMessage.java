@@ -5,7 +5,7 @@ import io.freshet.consensus.storage.LogPosition;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 
-/** What the members' engines send each other. Each carries its sender's term, or the term that it asks about. */
+/** What the members' engines send each other. A term is its sender's, or the one that it asks about. */
 public sealed interface RaftMessage {
     /**
      * The leader's entries after {@code previous}.
@@ -39,4 +39,8 @@ public sealed interface RaftMessage {
     /** The answer to a {@link Canvass}. */
     @Tag(6)
     record Vote(int term, boolean granted, boolean trial) implements RaftMessage {}
+
+    /** The sender is about to log a command of this size, which is a {@link Burden}. */
+    @Tag(7)
+    record Heavy(long bytes) implements RaftMessage {}
 }

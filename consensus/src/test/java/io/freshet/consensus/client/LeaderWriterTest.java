@@ -13,6 +13,7 @@ import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LeaderWriterTest {
@@ -49,8 +50,54 @@ class LeaderWriterTest {
         assertThat(received).containsExactly("later");
     }
 
+    @Test
+    void aRequestGoesOnToNewLeadersWhileTheOldOnesLiveButNotForEver() {
+        Commit commit = sendThroughLeaders(8, _ -> {});
+
+        assertThat(commit.timesOffered).isEqualTo(6);
+        assertThat(commit.failures).singleElement().asString().contains("was replaced 6 times");
+    }
+
+    @Test
+    void aRequestIsTakenBackOnceTwoLeadersHaveEndedThoughTheyAreBack() {
+        Commit commit = sendThroughLeaders(8, member -> {
+            sim.node(member).kill();
+            sim.node(member).restart();
+        });
+
+        assertThat(commit.timesOffered).isEqualTo(2);
+        assertThat(commit.failures).singleElement().asString().contains("was lost twice");
+    }
+
+    /** Each leader in turn gets the request, meets this fate without answering, and stops leading. */
+    private Commit sendThroughLeaders(int terms, Consumer<String> fate) {
+        List<String> members = List.of("s-1", "s-2", "s-3");
+        members.forEach(member -> sim.node(member).start(env -> {
+            LeaderSessions sessions = new LeaderSessions(env);
+            sessions.serve(PROTOCOL, _ -> received::add);
+            return sessions;
+        }));
+        LeaderWriter<String, Answer> writer = new LeaderWriter<>(
+                sim.tool("client"), members, PROTOCOL, "the leader", Duration.ofSeconds(30), () -> {});
+        Commit commit = new Commit("request");
+        writer.send(commit);
+        for (int term = 1; term <= terms; term++) {
+            String member = members.get(term % members.size());
+            sim.node(member).instance(LeaderSessions.class).open(term);
+            sim.runFor(Duration.ofMillis(600));
+            fate.accept(member);
+            sim.runFor(Duration.ofMillis(100));
+            sim.node(member).instance(LeaderSessions.class).closeAll();
+            sim.runFor(Duration.ofMillis(100));
+        }
+        sim.runFor(Duration.ofSeconds(3));
+        return commit;
+    }
+
     private static final class Commit extends WriteRequest<String, Answer> {
         private final String text;
+        private final List<SqlError> failures = new ArrayList<>();
+        private int timesOffered;
 
         Commit(String text) {
             this.text = text;
@@ -63,6 +110,7 @@ class LeaderWriterTest {
 
         @Override
         protected String message(Stamp stamp) {
+            timesOffered += stamp.attempt() == Stamp.Attempt.INQUIRY ? 0 : 1;
             return text;
         }
 
@@ -70,6 +118,8 @@ class LeaderWriterTest {
         protected void onReply(Answer reply) {}
 
         @Override
-        protected void onFailure(SqlError error) {}
+        protected void onFailure(SqlError error) {
+            failures.add(error);
+        }
     }
 }
