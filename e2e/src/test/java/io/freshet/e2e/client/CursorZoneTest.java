@@ -78,7 +78,9 @@ class CursorZoneTest {
                     "SELECT %s WINDOW w AS (ORDER BY -g) ORDER BY -g, rank() OVER w",
                     "SELECT to_timestamp(g)::date, generate_series(1, 2), %s")) {
                 client.run("BEGIN", LIMA, DECLARE.formatted(query.formatted(days)), TOKYO);
-                assertThat(client.value(FETCH)).as(query).startsWith("1970-01-01");
+                assertThat(client.value(FETCH))
+                        .as(query)
+                        .isEqualTo(query.contains("generate_series") ? "1970-01-01|1|1970-01-01" : "1970-01-01");
                 client.run(LIMA);
                 assertThat(client.error(FETCH)).as(query).isEqualTo("0A000");
                 client.run("ROLLBACK");

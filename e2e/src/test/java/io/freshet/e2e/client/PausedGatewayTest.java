@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -57,18 +59,24 @@ class PausedGatewayTest {
         }
     }
 
-    /** Returns once every client has hung up. */
-    private static void pauseUnderLoad(TestCluster cluster) throws InterruptedException, ExecutionException {
+    /** Returns once every client has hung up. None does before the pause, however slow a cold gateway is. */
+    private static void pauseUnderLoad(TestCluster cluster)
+            throws InterruptedException, ExecutionException, SQLException {
+        Queue<Connection> connections = new ConcurrentLinkedQueue<>();
         CountDownLatch connected = new CountDownLatch(WRITERS);
         CountDownLatch commits = new CountDownLatch(COMMITS_BEFORE_PAUSE);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<SQLException>> ends = new ArrayList<>();
             for (int id = 1; id <= WRITERS; id++) {
                 String sql = (id <= CHATTERERS_AMONG_THEM ? CHATTER : "") + "UPDATE a.t SET v = v + 1 WHERE id = " + id;
-                ends.add(threads.submit(() -> repeat(cluster, sql, connected, commits)));
+                ends.add(threads.submit(() -> repeat(cluster, sql, connections, connected, commits)));
             }
             boolean isLoaded = commits.await(1, TimeUnit.MINUTES);
             cluster.pause("gateway-1");
+            Thread.sleep(HANG_UP_MILLIS);
+            for (Connection connection : connections) {
+                connection.abort(Runnable::run);
+            }
             assertThat(isLoaded).isTrue();
             for (Future<SQLException> end : ends) {
                 assertThat(end.get().getSQLState()).startsWith("08");
@@ -77,14 +85,18 @@ class PausedGatewayTest {
     }
 
     private static SQLException repeat(
-            TestCluster cluster, String sql, CountDownLatch connected, CountDownLatch commits)
+            TestCluster cluster,
+            String sql,
+            Queue<Connection> connections,
+            CountDownLatch connected,
+            CountDownLatch commits)
             throws InterruptedException {
         try (Connection connection = cluster.connect(1);
                 PreparedStatement statement = connection.prepareStatement(sql)) {
+            connections.add(connection);
             statement.execute();
             connected.countDown();
             connected.await();
-            connection.setNetworkTimeout(Runnable::run, HANG_UP_MILLIS);
             while (true) {
                 statement.execute();
                 commits.countDown();
