@@ -2,6 +2,7 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final long SILENCE_NANOS = 1_000_000_000;
+
+    private static final long FAREWELL_NANOS = RaftEngine.BEAT.multipliedBy(4).toNanos();
 
     private final Env env;
     private final OwnFolder folder;
@@ -35,6 +39,7 @@ final class Admission {
     private final List<GoOnWithout> orders = new ArrayList<>();
     private boolean identified;
     private long restartedEchoNanos;
+    private @Nullable Long outvotedNanos;
 
     /** {@code onIdentified} is called once, when the folder may be read. */
     Admission(Env env, OwnFolder folder, Peers peers, Rejoin rejoin, Runnable onIdentified) {
@@ -84,7 +89,11 @@ final class Admission {
 
     /** Acts on what has been heard. The folder's ballot must have been read. */
     void review() {
-        folder.obey(kinship.judge(folder.hello()), identified, () -> {
+        Kinship.Verdict verdict = kinship.judge(folder.hello());
+        if (!identified && verdict instanceof Kinship.Verdict.Outvoted && !hasTakenLeave()) {
+            return;
+        }
+        folder.obey(verdict, identified, () -> {
             peers.greet();
             review();
         });
@@ -93,6 +102,14 @@ final class Admission {
             identified = true;
             onIdentified.run();
         }
+    }
+
+    /** A stranger that stopped before its own links were up would leave the others with no reason for its absence. */
+    private boolean hasTakenLeave() {
+        if (outvotedNanos == null) {
+            outvotedNanos = env.nanoTime();
+        }
+        return env.nanoTime() - outvotedNanos >= FAREWELL_NANOS;
     }
 
     /** What a voter has reported counts for nothing once it is known to have been replaced. */
