@@ -13,4 +13,21 @@ The run with shrinking heaps beside the first gave no result, and its error was 
 
 **Cause.** The copies of such a row are far bigger than a small heap's young generation, so each update takes two or three full collections on each voter. With the copying itself, that can outlast the 350 ms after which voters elect.
 
-**Open** (`huge-row-unseats-its-primary`). The shrinking was undone. No other fix was tried. A client gets `57P03` or `40003`, and the script has not been seen to fail on a quiet machine.
+Undoing the shrinking did not help enough: the test then failed in CI too.
+
+**Fix.** Two changes.
+- The leader announces a command of 4 MiB or more before it logs it, and for 5 s all members excuse more silence from each other (`Burden`). A closed link still means death at once.
+- A request is no longer [blamed for leaders that live](bug-request-is-blamed-for-leaders-that-live.md).
+
+One run each, of 15 updates. The machine's load was between 100 and 140.
+
+| | before | after |
+| --- | --- | --- |
+| as it was | 2 failed, 14 elections | none failed, no election |
+| on 8 cores, with 8 busy loops | the insert failed | none failed, 1 election |
+
+**Tests.** `FailoverTest.membersThatAHugeCommandKeepsBusyCauseNoElection`, and `aHugeCommandExcusesNoDeathAndOnlySomeSilenceForAWhile` for its bounds. `MemoryTest` is unchanged.
+
+**Cost.** In those 5 s, a leader that is paused or cut off is replaced up to 2 s later, which is past P41's second. The voters have one more message.
+
+**Still open, narrowed** (`huge-row-unseats-its-primary`). A primary can't announce a row before it has computed or read it, and that alone can cost one election, as in the table. The statement then runs on the next.

@@ -1,0 +1,15 @@
+# A request is blamed for leaders that live
+
+Found by `DemoTest`, `LumenTest` and `MemoryTest` on a busy machine, and by a tester.
+
+**How it showed.** With no fault, creating 600 views gave `57P03`, "the controller was lost twice while it had this request". An update of [a huge row](bug-huge-row-unseats-its-primary.md) got the same from its source.
+
+**Cause.** So that a request that kills whoever runs it is not taken to every voter, a writer gave it up after two leaders. It counted leaders that had only been slow.
+On 10 busy cores, the first 600 views held two controllers up for 550 ms each, and voters elect after 350.
+
+**Fix.** Every member greets a new link with an id of its run. A leader that answers again with the same id can't have been killed, and isn't counted (`Tenures`).
+A request that only unseats leaders is still given up, after six.
+
+**Tests.** `LeaderWriterTest.aRequestGoesOnToNewLeadersWhileTheOldOnesLiveButNotForEver`. `aRequestIsTakenBackOnceTwoLeadersHaveEndedThoughTheyAreBack` and `BigStatementsTest` keep the old rule for deaths.
+
+**Cost.** One more frame on each link to a voter. A request that stalls every leader now causes six elections, not two.
