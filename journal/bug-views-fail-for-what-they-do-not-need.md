@@ -10,5 +10,9 @@ The script `upgrade-fails-a-view-with-an-unused-with` passes.
 
 **Cost.** None. A built-in table's column still can't be dropped under a view of its whole rows (`2BP01`), as the manual says.
 
-**Still open.** A tester who had not written the code found that an upgrade also fails a view with a subquery under `false AND` or `true OR` whose table has been dropped (`upgrade-fails-a-view-with-a-branch-that-is-switched-off`).
-The cause is the same. No fix was tried.
+**Branches that are switched off.** A tester who had not written the code found that an upgrade also failed a view with a subquery under `false AND` or `true OR` whose table had been dropped (`upgrade-fails-a-view-with-a-branch-that-is-switched-off`).
+Of 30 places for a subquery that the developer tried, the plan left it out only in the conditions of `WHERE`, `ON` and `HAVING`, and in an unused `WINDOW`.
+In a stored view, an operand of `AND` or `OR` in those conditions that can't be bound now stands as a subquery of which nothing is known, and its error is raised only if that is in the plan (`DeadBranches`).
+Under a select list the lost operand could have held an outer query's only aggregate, so there the new plan must also equal the old one. `RenewalTest.aBranchThatIsSwitchedOffMayNameWhatHasBeenDropped` failed before.
+
+**Still open.** A subquery that is compared with the constant `NULL`, or is in an unused `WINDOW` (`upgrade-fails-a-view-with-a-subquery-that-is-never-computed`). The same fix does not reach them, since a stand-in needs a type, and that went with the table.

@@ -99,6 +99,43 @@ class RenewalTest {
         assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM s.t WHERE true OR EXISTS (SELECT x FROM s.old)",
+                "SELECT id FROM s.t WHERE c = 'a' AND (id IN (SELECT x FROM s.old) OR 1 = 1)",
+                "SELECT id FROM s.t WHERE id IS NOT NULL OR NOT EXISTS (SELECT x FROM s.old)",
+                "SELECT id FROM s.t WHERE c = 'a' OR (false AND id = (SELECT max(x) FROM s.old))",
+                "SELECT id FROM s.t WHERE false AND EXISTS (WITH w AS (SELECT x FROM s.old) TABLE w)",
+                "SELECT a.id FROM s.t a LEFT JOIN s.t b ON true OR EXISTS (SELECT FROM s.old WHERE x = a.id AND x = b.id)",
+                "SELECT c FROM s.t GROUP BY c HAVING min(id) > (SELECT x FROM s.old) OR true",
+                "SELECT (SELECT max(id) FROM s.t WHERE true OR EXISTS (SELECT x FROM s.old)) FROM s.t"
+            })
+    void aBranchThatIsSwitchedOffMayNameWhatHasBeenDropped(String query) {
+        catalog = catalog.apply(bind(catalog, "CREATE TABLE s.old (id int PRIMARY KEY, x int)"));
+        ViewDef old = store(query, query);
+        for (String drop : List.of("ALTER TABLE s.old DROP x", "DROP TABLE s.old")) {
+            catalog = catalog.apply(bind(catalog, drop));
+
+            assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM s.t WHERE false OR EXISTS (TABLE s.gone)",
+                "SELECT id FROM s.t WHERE (true OR EXISTS (TABLE s.other)) AND id IN (TABLE s.gone)",
+                "SELECT id FROM s.t WHERE (false OR id IN (TABLE s.gone)) IS NOT NULL",
+                "SELECT id FROM s.t WHERE (true AND id IN (TABLE s.gone)) OR NOT (true AND id IN (TABLE s.gone))",
+                "SELECT (SELECT 1 WHERE true OR EXISTS (SELECT FROM s.gone WHERE x = max(t.id))) AS id FROM s.t t"
+            })
+    void aBranchThatMayCountMayNot(String query) {
+        ViewDef old = store(query, "SELECT max(id) AS id FROM s.t");
+
+        assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
+    }
+
     @Test
     void aViewThatIsRefusedNowFails() {
         ViewDef old = store(

@@ -49,6 +49,7 @@ final class Context {
     final Set<String> systemColumns = new HashSet<>();
 
     final WholeRows rows = new WholeRows();
+    final DeadBranches deadBranches = new DeadBranches(this);
 
     /** The tables that have been looked up by name, by their ids. */
     final Map<Long, TableDef> namedTables = new LinkedHashMap<>();

@@ -138,7 +138,7 @@ final class ExpressionBinder {
     }
 
     private List<Expr> conditions(List<Expression> terms, String construct) {
-        return Lists.map(terms, term -> condition(term, construct));
+        return Lists.map(terms, term -> context.deadBranches.bind(scope, () -> condition(term, construct)));
     }
 
     /** The condition of a filter or a join. Its own conjuncts need no guards, since the plain ones are applied first. */

@@ -56,9 +56,11 @@ final class Level {
     <T> T within(Clause part, Supplier<T> binding) {
         Clause before = clause;
         clause = part;
-        T result = binding.get();
-        clause = before;
-        return result;
+        try {
+            return binding.get();
+        } finally {
+            clause = before;
+        }
     }
 
     /** Binds a subquery, unless this level's results already have one with an equal key. */

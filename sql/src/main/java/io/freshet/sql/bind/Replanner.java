@@ -209,6 +209,7 @@ public final class Replanner {
                 queryOf(view),
                 view.sql());
         ViewDef bound = new DefinitionBinder(context).view(create);
+        context.deadBranches.requireNoneMissedBy(bound.plan(), view.plan());
         references.requireNoneMissedBy(bound.plan());
         check.accept(bound);
         return view.replanned(bound, KnownEnums.withCasts(references.current(), context.databases.namedEnums()));
