@@ -16,3 +16,6 @@ That was not enough. Another tester showed that a second new view, over the firs
 **Test.** `BirthSimulationTest`, with fewer, more and other sources, and with `now()`. It was seen failing without each of the two fixes.
 
 **Cost.** None.
+
+**After an upgrade.** A third tester showed that a cluster or backup of the last release that already had such a view still crashed every worker, before the view could be planned again (`crash/upgrade-keeps-a-view-that-kills-the-workers`).
+A range whose dataflow reads a source that its run lacks now stops as broken, like one that can't be compiled, and the renewal replaces its view. `RenewalSimulationTest.aViewThatWasGivenTheWrongSourcesHarmsNoWorkerAndIsMended` failed before. No log entry means anything else.

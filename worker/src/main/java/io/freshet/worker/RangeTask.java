@@ -1,5 +1,7 @@
 package io.freshet.worker;
 
+import io.freshet.core.Check;
+import io.freshet.dataflow.TableInput;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -118,6 +120,7 @@ final class RangeTask implements Refresh.Ending {
         Dataflow dataflow;
         try {
             dataflow = Dataflow.compile(views, definitions, range.count(), hints());
+            requireSourcesOf(dataflow);
         } catch (RuntimeException | StackOverflowError e) {
             broken(e);
             return;
@@ -126,6 +129,14 @@ final class RangeTask implements Refresh.Ending {
         operators = refresh.operators();
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
+    }
+
+    /** An earlier release could give a view the wrong sources. That must stop only the view, until it has been planned again. */
+    private void requireSourcesOf(Dataflow dataflow) {
+        for (TableInput input : dataflow.inputs()) {
+            String source = input.table().source();
+            Check.that(run.sources().contains(source), "it reads %s, and was given only %s", source, run.sources());
+        }
     }
 
     private Hints hints() {

@@ -88,6 +88,20 @@ class RenewalSimulationTest {
     }
 
     @Test
+    void aViewThatWasGivenTheWrongSourcesHarmsNoWorkerAndIsMended() {
+        fillOutdated("SELECT id FROM a.ids");
+        run("CREATE TABLE b.others (id int PRIMARY KEY)");
+        run("INSERT INTO b.others VALUES (7)");
+        ViewDef view = viewOf(define("misled", "SELECT id FROM b.others"));
+        scenario.await(scenario.clients().controller().changeCatalog(List.of(outdated(view, view.sql(), List.of("a")))));
+        sim.runFor(Duration.ofSeconds(3));
+        startRenewal();
+
+        assertThat(run("SET statement_timeout = '20s'; SELECT count(*) FROM ids")).isEqualTo("2");
+        assertThat(run("SET statement_timeout = '20s'; TABLE misled")).isEqualTo("7");
+    }
+
+    @Test
     void aSubscriberResumesFromTheLastFrontierIfTheRowsAreTheSame() {
         Frontier last = fillOutdated("SELECT id FROM a.ids");
         renew();
@@ -186,26 +200,32 @@ class RenewalSimulationTest {
     }
 
     private void createOutdated(String name, String query, String meaning) {
-        ControllerClient controller = scenario.clients().controller();
-        Environment environment = new Environment(controller.catalog(), SystemObjects.NONE, ids::incrementAndGet);
-        Bound bound = Sql.bind(
-                        Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + meaning)
-                                .getFirst(),
-                        environment,
-                        List.of())
-                .statement();
-        scenario.await(controller.changeCatalog(List.of(outdated(((Bound.Define) bound).changes(), _ -> query))));
+        scenario.await(scenario.clients().controller().changeCatalog(List.of(outdated(define(name, meaning), _ -> query))));
+    }
+
+    private List<CatalogChange> define(String name, String query) {
+        Environment environment = new Environment(scenario.clients().controller().catalog(), SystemObjects.NONE, ids::incrementAndGet);
+        Bound bound = Sql.bind(Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query).getFirst(), environment, List.of()).statement();
+        return ((Bound.Define) bound).changes();
+    }
+
+    private static ViewDef viewOf(List<CatalogChange> changes) {
+        return ((CatalogChange.CreateView) changes.getFirst()).view();
     }
 
     private static CatalogChange outdated(List<CatalogChange> changes, Function<ViewDef, String> text) {
-        ViewDef view = ((CatalogChange.CreateView) changes.getFirst()).view();
+        ViewDef view = viewOf(changes);
+        return outdated(view, text.apply(view), view.sources());
+    }
+
+    private static CatalogChange outdated(ViewDef view, String text, List<String> sources) {
         return new CatalogChange.CreateView(new ViewDef(
                 view.id(),
                 view.name(),
-                text.apply(view),
+                text,
                 view.columns(),
                 view.plan(),
-                view.sources(),
+                sources,
                 view.id(),
                 null,
                 null,
