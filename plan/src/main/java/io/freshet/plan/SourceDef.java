@@ -13,9 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param servers the one that was named as the primary, then the standbys; a promotion changes their roles, not this list
  * @param describedAt how far the primary had come when its tables were first put in the catalog
  * @param resyncs how often an operator has asked for a new snapshot
+ * @param held true while a restore is still defining its views, which a snapshot of altered tables would outdate; else null
  */
 public record SourceDef(
-        long id, String name, List<Server> servers, String publication, long describedAt, long resyncs) {
+        long id,
+        String name,
+        List<Server> servers,
+        String publication,
+        long describedAt,
+        long resyncs,
+        @Nullable Boolean held) {
     private static final Set<String> RESERVED = Set.of(
             Frontier.TIME, "public", "freshet", "information_schema", "controller", "capture", "worker", "gateway");
 
@@ -40,6 +47,15 @@ public record SourceDef(
 
     public SourceDef {
         servers = List.copyOf(servers);
+    }
+
+    public SourceDef(long id, String name, List<Server> servers, String publication, long describedAt, long resyncs) {
+        this(id, name, servers, publication, describedAt, resyncs, null);
+    }
+
+    /** This source, which the capture nodes leave alone until it is altered. */
+    public SourceDef onHold() {
+        return new SourceDef(id, name, servers, publication, describedAt, resyncs, true);
     }
 
     public SourceDef resynced() {

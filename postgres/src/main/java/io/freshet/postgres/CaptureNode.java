@@ -135,7 +135,7 @@ public final class CaptureNode implements Node {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
                 known.redefine(source);
-            } else if (leaving == 0 && hasRoomToOpen(source)) {
+            } else if (source.held() == null && leaving == 0 && hasRoomToOpen(source)) {
                 hosted.put(source.id(), new HostedSource(new SharedMemory(), source, feeders));
                 if (hasRealServers) {
                     env.offload(() -> new PostgresSources(env.config()).rehearse(source), () -> {});

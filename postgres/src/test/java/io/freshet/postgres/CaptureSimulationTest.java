@@ -13,6 +13,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.runtime.Env;
@@ -34,11 +35,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -93,6 +96,21 @@ class CaptureSimulationTest {
         run.awaitCopies();
     }
 
+    @Test
+    void aSourceThatIsHeldStartsOnlyOnceItIsAltered() {
+        Run run = new Run(1, Flaw.NONE, SourceDef::onHold);
+        run.sim.runFor(Duration.ofSeconds(10));
+        assertThat(run.sim.config().names(Role.CAPTURE))
+                .allSatisfy(node -> assertThat(
+                                run.sim.node(node).instance(Node.class).status().detail())
+                        .isEmpty());
+
+        run.await(run.controller.changeCatalog(run.clusters.values().stream()
+                .<CatalogChange>map(cluster -> new CatalogChange.AlterSource(cluster.source))
+                .toList()));
+        run.play(false);
+    }
+
     private static final class Run {
         private final Simulation sim;
         private final Map<String, ModelCluster> clusters = new TreeMap<>();
@@ -104,6 +122,10 @@ class CaptureSimulationTest {
         private boolean calm;
 
         Run(long seed, Flaw flaw) {
+            this(seed, flaw, source -> source);
+        }
+
+        Run(long seed, Flaw flaw, UnaryOperator<SourceDef> asCreated) {
             ClusterConfig base = SimClusters.of(List.of(), 1, 1, 1)
                     .withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000)
                     .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30);
@@ -118,7 +140,8 @@ class CaptureSimulationTest {
                 cluster.hasHold = sim.random().nextInt(3) == 0;
                 clusters.put(name, cluster);
                 changes.addAll(List.of(
-                        new CatalogChange.CreateSource(cluster.source), new CatalogChange.CreateTable(cluster.table)));
+                        new CatalogChange.CreateSource(asCreated.apply(cluster.source)),
+                        new CatalogChange.CreateTable(cluster.table)));
             }
             start(
                     Role.CAPTURE,

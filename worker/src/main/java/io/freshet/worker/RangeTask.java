@@ -1,17 +1,17 @@
 package io.freshet.worker;
 
-import io.freshet.core.Check;
-import io.freshet.dataflow.TableInput;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.Cadence;
 import io.freshet.controller.protocol.Work;
+import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.TableInput;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;

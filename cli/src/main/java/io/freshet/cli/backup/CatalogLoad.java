@@ -58,8 +58,8 @@ final class CatalogLoad {
                         && batch.stream().allMatch(CatalogLoad::isRepeatable));
     }
 
-    /** The catalog ignores a view that it has. A table might come back after its source has dropped it. */
+    /** The catalog ignores a view that it has, and nobody else alters a source. Other changes are not tried twice. */
     private static boolean isRepeatable(CatalogChange change) {
-        return change instanceof CatalogChange.CreateView;
+        return change instanceof CatalogChange.CreateView || change instanceof CatalogChange.AlterSource;
     }
 }

@@ -13,6 +13,7 @@ import io.freshet.cli.status.Admin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Padding;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
@@ -207,10 +208,11 @@ public final class NewHistory {
     private List<CatalogChange> definitions(ClusterConfig config) {
         Catalog catalog = Catalog.of(manifest.catalog()).switched();
         List<CatalogChange> changes = new ArrayList<>();
-        // A PostgreSQL source has no rows in the backup, and starts with a new snapshot.
-        catalog.followed()
-                .forEach(
-                        source -> changes.add(new CatalogChange.CreateSource(Urls.resealed(source, original, config))));
+        // A PostgreSQL source has no rows in the backup, and starts with a new snapshot once all else is defined.
+        List<SourceDef> followed = catalog.followed().stream()
+                .map(source -> Urls.resealed(source, original, config))
+                .toList();
+        followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
         catalog.withDependencies(catalog.views())
                 .forEach(view -> changes.add(new CatalogChange.CreateView(view.afresh())));
@@ -218,6 +220,7 @@ public final class NewHistory {
                 .forEach(view ->
                         catalog.indexesOf(view).forEach(index -> changes.add(new CatalogChange.CreateIndex(index))));
         catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
+        followed.forEach(source -> changes.add(new CatalogChange.AlterSource(source)));
         return changes;
     }
 }

@@ -93,11 +93,13 @@ class RenewalSimulationTest {
         run("CREATE TABLE b.others (id int PRIMARY KEY)");
         run("INSERT INTO b.others VALUES (7)");
         ViewDef view = viewOf(define("misled", "SELECT id FROM b.others"));
-        scenario.await(scenario.clients().controller().changeCatalog(List.of(outdated(view, view.sql(), List.of("a")))));
+        scenario.await(
+                scenario.clients().controller().changeCatalog(List.of(outdated(view, view.sql(), List.of("a")))));
         sim.runFor(Duration.ofSeconds(3));
         startRenewal();
 
-        assertThat(run("SET statement_timeout = '20s'; SELECT count(*) FROM ids")).isEqualTo("2");
+        assertThat(run("SET statement_timeout = '20s'; SELECT count(*) FROM ids"))
+                .isEqualTo("2");
         assertThat(run("SET statement_timeout = '20s'; TABLE misled")).isEqualTo("7");
     }
 
@@ -200,12 +202,19 @@ class RenewalSimulationTest {
     }
 
     private void createOutdated(String name, String query, String meaning) {
-        scenario.await(scenario.clients().controller().changeCatalog(List.of(outdated(define(name, meaning), _ -> query))));
+        scenario.await(
+                scenario.clients().controller().changeCatalog(List.of(outdated(define(name, meaning), _ -> query))));
     }
 
     private List<CatalogChange> define(String name, String query) {
-        Environment environment = new Environment(scenario.clients().controller().catalog(), SystemObjects.NONE, ids::incrementAndGet);
-        Bound bound = Sql.bind(Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query).getFirst(), environment, List.of()).statement();
+        Environment environment =
+                new Environment(scenario.clients().controller().catalog(), SystemObjects.NONE, ids::incrementAndGet);
+        Bound bound = Sql.bind(
+                        Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query)
+                                .getFirst(),
+                        environment,
+                        List.of())
+                .statement();
         return ((Bound.Define) bound).changes();
     }
 

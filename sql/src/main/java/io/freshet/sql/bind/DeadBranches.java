@@ -29,7 +29,8 @@ final class DeadBranches {
 
     Expr bind(Scope scope, Supplier<Expr> operand) {
         Clause clause = scope.level().clause();
-        if (context.references == null || !(clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)) {
+        if (context.references == null
+                || !(clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)) {
             return operand.get();
         }
         int open = context.openTables.size();
@@ -42,7 +43,8 @@ final class DeadBranches {
             if (isInResults(scope)) {
                 doubtful.add(e);
             }
-            Plan unknown = new Plan.SystemScan("", Integer.toString(errors.size()), List.of(), List.of(SqlType.BOOLEAN));
+            Plan unknown =
+                    new Plan.SystemScan("", Integer.toString(errors.size()), List.of(), List.of(SqlType.BOOLEAN));
             errors.add(e);
             Rel rows = Rel.scan(unknown, List.of(), context.ids);
             return context.subqueries.placeholder(
