@@ -22,4 +22,4 @@ The primary's answer now says since when each table has been unchanged. `aTableT
 ## A read of tables ignored `min_frontier`
 
 The same tester found, with `promise/min-frontier-is-ignored-by-a-read-of-a-table`, that a read at the primary answered from before a position that was yet to come. It now asks the primary for its head until that has come,
-unless the controller has told of it already. So it needs no controller. The test is `aTableWaitsForAFrontierThatIsYetToCome`, seen failing too. Such a read waits while its source is down, where it gave `57P03` after 10 s.
+unless the controller has told of it already. So it needs no controller. The test is `aReadWaitsForAFrontierThatIsYetToCome`, seen failing too. Such a read waits while its source is down, where it gave `57P03` after 10 s.

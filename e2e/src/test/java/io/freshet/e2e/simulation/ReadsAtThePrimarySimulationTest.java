@@ -126,13 +126,14 @@ class ReadsAtThePrimarySimulationTest {
         assertThat(succeed("SELECT count(*) FROM a.notes")).isEqualTo("1");
     }
 
-    @Test
-    void aTableWaitsForAFrontierThatIsYetToCome() {
+    @ParameterizedTest
+    @ValueSource(strings = {"b.shipments", "freshet.changes('b', 0, 1000000) WHERE table_name = 'shipments'"})
+    void aReadWaitsForAFrontierThatIsYetToCome(String rows) {
         ship(1);
         long last =
                 Long.parseLong(service.run("SHOW freshet.last_commit").value().replaceAll(".*b:", ""));
         List<SqlClient.Answer> answers =
-                send("SET freshet.min_frontier = 'b:" + (last + 1) + "'; SELECT count(*) FROM b.shipments");
+                send("SET freshet.min_frontier = 'b:" + (last + 1) + "'; SELECT count(*) FROM " + rows);
         sim.runFor(ofSeconds(1));
         ship(2);
         sim.runUntil(() -> !answers.isEmpty());

@@ -43,6 +43,7 @@ public final class Cluster {
     private static final long FRESH_MILLIS = 1000;
 
     private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration HEAD_PERIOD = Duration.ofMillis(50);
     private static final Duration START_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_POLL = Duration.ofMillis(20);
 
@@ -205,6 +206,34 @@ public final class Cluster {
                         () -> probes.computeIfAbsent(source, name -> SourceProbe.connect(env, name))
                                 .summarize(HEAD_TIMEOUT, summary::complete));
         return summary;
+    }
+
+    /**
+     * Waits until the source's head has the frontier's position, if that names one. A client may name one that is yet to come,
+     * and the head of a PostgreSQL source trails what its primary has acknowledged.
+     */
+    public CompletableFuture<Done> reach(Job job, String source, Frontier frontier) {
+        if (!frontier.has(source)) {
+            return Futures.done();
+        }
+        long wanted = frontier.position(source);
+        return Futures.repeat(() -> {
+            requireSource(source);
+            Frontier heads = controller().heads();
+            return heads.has(source) && heads.position(source) >= wanted
+                    ? Futures.stop()
+                    : summary(job, source)
+                            .thenCompose(summary ->
+                                    summary.isPresent() && summary.get().head() >= wanted
+                                            ? Futures.stop()
+                                            : Futures.againAfter(job.sleep(HEAD_PERIOD)));
+        });
+    }
+
+    public void requireSource(String source) {
+        if (!catalog().sources().contains(source)) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "source \"" + source + "\" does not exist");
+        }
     }
 
     /** The way to a PostgreSQL source's log. */

@@ -23,7 +23,6 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
 final class InputReader {
-    private static final Duration HEAD_PERIOD = Duration.ofMillis(50);
-
     private final Cluster cluster;
     private final Job job;
     private final ReadScope scope;
@@ -94,7 +91,9 @@ final class InputReader {
 
     /** @param enough how many rows of any one input will do */
     CompletableFuture<List<Answer>> open(long enough) {
-        return awaitMinFrontier().thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
+        CompletableFuture<Done> reached =
+                primary == null ? Futures.done() : cluster.reach(job, primary, scope.minFrontier());
+        return reached.thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
             SortedSet<String> sources = new TreeSet<>();
             views.forEach(input -> sources.addAll(input.view().sources()));
             tables.stream().filter(table -> !fromPrimary.containsKey(table)).forEach(t -> sources.add(t.source()));
@@ -174,23 +173,6 @@ final class InputReader {
         return Arrays.stream(places)
                 .filter(place -> place < now.columns().size() && !now.dropped().contains(place))
                 .anyMatch(place -> placeOf.getOrDefault(now.columns().get(place).name(), place) != place);
-    }
-
-    /** The primary has every position that was acknowledged, but a client may name one that is yet to come. */
-    private CompletableFuture<Done> awaitMinFrontier() {
-        String source = primary;
-        if (source == null || !scope.minFrontier().has(source)) {
-            return Futures.done();
-        }
-        long wanted = scope.minFrontier().position(source);
-        return Futures.repeat(() -> cluster.controller().heads().has(source)
-                        && cluster.controller().heads().position(source) >= wanted
-                ? Futures.stop()
-                : cluster.summary(job, source)
-                        .thenCompose(
-                                summary -> summary.isPresent() && summary.get().head() >= wanted
-                                        ? Futures.stop()
-                                        : Futures.againAfter(job.sleep(HEAD_PERIOD))));
     }
 
     private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {

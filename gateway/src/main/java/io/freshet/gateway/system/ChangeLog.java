@@ -73,9 +73,8 @@ final class ChangeLog {
         }
         String source = arguments.get(0).text();
         long after = Math.max(0, arguments.get(1).word());
-        if (!caller.catalog().sources().contains(source)) {
-            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "source \"" + source + "\" does not exist");
-        }
+        Cluster cluster = caller.cluster();
+        cluster.requireSource(source);
         Catalog catalog = caller.catalog();
         User user = caller.user();
         if (!user.isSuperuser(catalog)
@@ -83,8 +82,8 @@ final class ChangeLog {
                         .noneMatch(table -> table.source().equals(source) && user.mayRead(catalog, table.id()))) {
             throw User.denied("for the changes of source " + source);
         }
-        Cluster cluster = caller.cluster();
-        return cluster.summary(job, source).thenCompose(summary -> {
+        CompletableFuture<?> reached = cluster.reach(job, source, cluster.minFrontier(caller.settings()));
+        return reached.thenCompose(_ -> cluster.summary(job, source)).thenCompose(summary -> {
             long head = summary.orElseThrow(() -> new SqlException(
                             SqlState.CANNOT_CONNECT_NOW, "the primary of source \"" + source + "\" does not answer"))
                     .head();
