@@ -161,6 +161,23 @@ class HttpTest {
         }
     }
 
+    @Test
+    void aViewOfConstantsIsResumedWithoutItsRows() throws Exception {
+        sql.run("CREATE MATERIALIZED VIEW web_constant AS SELECT 1 AS one");
+        String path = "/views/web_constant/changes?freshet.after=";
+        String id;
+        try (Stream<String> lines = events(request(path))) {
+            Iterator<String> event =
+                    lines.dropWhile(line -> !line.startsWith("id: ")).iterator();
+            id = event.next().substring("id: ".length());
+            assertThat(event.next()).isEqualTo(data("", 1, "{\"one\":1}"));
+        }
+        try (Stream<String> lines = events(request(path).header("Last-Event-ID", id))) {
+            assertThat(lines.filter(line -> line.contains("changes")).findFirst())
+                    .contains("data: {\"frontier\":\"\",\"changes\":[]}");
+        }
+    }
+
     private static Stream<String> events(HttpRequest.Builder request) throws IOException, InterruptedException {
         HttpResponse<Stream<String>> response = HTTP.send(request.build(), BodyHandlers.ofLines());
         assertThat(response.headers().firstValue("Content-Type")).contains("text/event-stream");

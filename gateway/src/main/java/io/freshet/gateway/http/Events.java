@@ -10,10 +10,14 @@ import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.subscribe.UpdateFormat;
 import io.freshet.mirror.Update;
 import io.freshet.plan.ViewDef;
+import org.jspecify.annotations.Nullable;
 
 /** A view's updates as server-sent events, one for each frontier. */
 final class Events implements UpdateFormat {
     static final String CONTENT_TYPE = "text/event-stream";
+
+    /** The id of the frontier of a view that reads no source. An empty id would tell a client to resume from nowhere. */
+    private static final String EMPTY_FRONTIER = "-";
 
     private final JsonRows rows;
     private boolean cutShort;
@@ -23,6 +27,15 @@ final class Events implements UpdateFormat {
 
     Events(ViewDef view) {
         this.rows = new JsonRows(view.columns());
+    }
+
+    /** The frontier that an event's id stands for, or null for no id. */
+    static @Nullable Frontier frontierOf(String id) {
+        return id.isBlank() ? null : id.equals(EMPTY_FRONTIER) ? Frontier.EMPTY : Frontier.parse(id);
+    }
+
+    private static String id(Frontier frontier) {
+        return frontier.equals(Frontier.EMPTY) ? EMPTY_FRONTIER : frontier.toString();
     }
 
     @Override
@@ -37,7 +50,7 @@ final class Events implements UpdateFormat {
         if (piece == 0) {
             Json.openArray(
                     "changes",
-                    Json.open(frontier, text.append("id: ").append(frontier).append("\ndata: ")));
+                    Json.open(frontier, text.append("id: ").append(id(frontier)).append("\ndata: ")));
         }
         int start = text.length();
         if (piece < update.changes().size()) {

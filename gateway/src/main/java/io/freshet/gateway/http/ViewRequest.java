@@ -83,7 +83,7 @@ record ViewRequest(
                 view,
                 Exprs.and(conditions),
                 new Settings(settings, source -> catalog.sources().contains(source)),
-                after.isBlank() ? null : Frontier.parse(after)));
+                Events.frontierOf(after)));
     }
 
     /** The value is read without the column's modifier, so that it is compared as it is rather than rounded. */
