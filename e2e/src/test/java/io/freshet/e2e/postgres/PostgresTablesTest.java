@@ -30,6 +30,27 @@ class PostgresTablesTest {
     }
 
     @Test
+    void aPreparedStatementKeepsItsParametersTypesWhenAColumnIsWidened() throws SQLException {
+        try (Following source = Following.start(
+                        "widened_key",
+                        Following.shared(1),
+                        "CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'a')");
+                Connection session = Following.freshet().connect(1)) {
+            source.read("TABLE widened_key.t");
+            Following.rows(
+                    session,
+                    "PREPARE named AS SELECT name FROM widened_key.t WHERE id = $1 AND name <> $2",
+                    "PREPARE whole AS SELECT * FROM widened_key.t WHERE id = $1");
+            source.write("ALTER TABLE t ALTER id TYPE bigint");
+            source.read("TABLE widened_key.t");
+
+            assertThat(Following.rows(session, "EXECUTE named(1, 'b')")).containsExactly("a");
+            assertThatThrownBy(() -> Following.rows(session, "EXECUTE whole(1)"))
+                    .hasMessageContaining("must not change result type");
+        }
+    }
+
+    @Test
     void everyCommonTypeArrivesAlikeBySnapshotAndByDecoding() {
         String values = """
                 true, -32768, 2147483647, -9223372036854775808, 1.50, 'NaN', 1e-30, 0.1, E'tab\\t line\\n \\\\N é', 'v', 'c',

@@ -143,8 +143,8 @@ final class ExtendedProtocol {
             Job job, String name, Portal portal, CachedStatement statement, boolean last) {
         portal.started = true;
         Shape shape = portal.statement.shape();
-        Invocation invocation =
-                new Invocation(statement, shape.parameters(), portal.parameters, shape.columns(), portal.formats, last);
+        Invocation invocation = new Invocation(
+                statement, shape.parameters(), portal.parameters, shape.columns(), portal.formats, last, true);
         return runner.start(job, invocation).thenApply(result -> {
             if (result instanceof Result.Rows rows) {
                 portal.rows = rows;

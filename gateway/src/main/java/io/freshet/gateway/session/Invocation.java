@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param promised the columns that the client expects; null if it has been told of none
  * @param formats the formats in which it wants them
  * @param last whether the end of the query, or a Sync, is known to come next
+ * @param prepared whether its client has fixed the types. Otherwise the parameters stand for a query's literals.
  */
 record Invocation(
         CachedStatement statement,
@@ -22,4 +23,9 @@ record Invocation(
         List<Datum> parameters,
         @Nullable List<ColumnDef> promised,
         Formats formats,
-        boolean last) {}
+        boolean last,
+        boolean prepared) {
+    Invocation of(CachedStatement other) {
+        return new Invocation(other, types, parameters, promised, formats, last, prepared);
+    }
+}

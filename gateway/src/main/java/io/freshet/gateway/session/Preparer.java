@@ -123,6 +123,6 @@ final class Preparer {
         }
         return select.apply("SELECT " + String.join(", ", execute.arguments()), types)
                 .thenApply(values -> new Invocation(
-                        statement, types, values, prepared.shape().columns(), outer.formats(), outer.last()));
+                        statement, types, values, prepared.shape().columns(), outer.formats(), outer.last(), true));
     }
 }

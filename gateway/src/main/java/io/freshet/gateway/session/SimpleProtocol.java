@@ -83,7 +83,7 @@ final class SimpleProtocol {
                                         .parse(template.values().get(i)));
                             }
                             return CompletableFuture.completedFuture(List.of(
-                                    new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true)));
+                                    new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true, false)));
                         }));
     }
 
@@ -99,7 +99,8 @@ final class SimpleProtocol {
                                     SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.parameters());
                         }
                         boolean last = invocations.size() == statements.size() - 1;
-                        invocations.add(new Invocation(statement, List.of(), List.of(), null, Formats.TEXT, last));
+                        invocations.add(
+                                new Invocation(statement, List.of(), List.of(), null, Formats.TEXT, last, false));
                     }
                     return invocations;
                 });

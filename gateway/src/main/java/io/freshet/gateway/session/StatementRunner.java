@@ -9,7 +9,6 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
-import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.RowEncoder;
@@ -92,7 +91,7 @@ final class StatementRunner {
                 .statements()
                 .parseArguments(job, text, types, session.settings.zone())
                 .thenCompose(parsed -> planAndRun(
-                        job, new Invocation(parsed.getFirst(), List.of(), List.of(), null, Formats.TEXT, false)))
+                        job, new Invocation(parsed.getFirst(), List.of(), List.of(), null, Formats.TEXT, false, false)))
                 .thenCompose(result -> {
                     Result.Rows rows = (Result.Rows) result;
                     return Futures.andFinally(
@@ -110,23 +109,35 @@ final class StatementRunner {
 
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
         session.transactions.checkQueuedWrites();
-        Transaction transaction = session.transactions.current();
         return names.plan(job, invocation.statement()).thenCompose(planned -> {
-            checkShape(invocation, planned);
-            Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
-            if (planned.prepared().statement() instanceof Bound.Modify
-                    && planned.prepared().sessionCalls().isEmpty()) {
-                return run(job, invocation.statement(), new Execution(planned, given));
+            if (!invocation.prepared() || !planned.shape().hasDriftedFrom(invocation.types())) {
+                return run(job, invocation, planned);
             }
-            Supplier<CompletableFuture<Result>> run =
-                    () -> SessionCalls.answer(session, reads, job, invocation.statement(), planned, given)
-                            .thenCompose(execution -> run(job, invocation.statement(), execution));
-            return session.transactions
-                    .settle(job)
-                    .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
-                            ? session.transactions.withoutConflict(job, run)
-                            : run.get());
+            // A column has changed its type, but parameters keep those that they were prepared with.
+            return session.server
+                    .statements()
+                    .declare(job, invocation.statement(), invocation.types())
+                    .thenCompose(declared ->
+                            names.plan(job, declared).thenCompose(again -> run(job, invocation.of(declared), again)));
         });
+    }
+
+    private CompletableFuture<Result> run(Job job, Invocation invocation, Planned planned) {
+        checkShape(invocation, planned);
+        Bindings given = new Bindings(
+                invocation.parameters(), session.transactions.current().nowMicros());
+        if (planned.prepared().statement() instanceof Bound.Modify
+                && planned.prepared().sessionCalls().isEmpty()) {
+            return run(job, invocation.statement(), new Execution(planned, given));
+        }
+        Supplier<CompletableFuture<Result>> run =
+                () -> SessionCalls.answer(session, reads, job, invocation.statement(), planned, given)
+                        .thenCompose(execution -> run(job, invocation.statement(), execution));
+        return session.transactions
+                .settle(job)
+                .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
+                        ? session.transactions.withoutConflict(job, run)
+                        : run.get());
     }
 
     private static void checkShape(Invocation invocation, Planned planned) {

@@ -4,6 +4,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,13 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
                 && IntStream.range(0, columns.size())
                         .allMatch(i ->
                                 columns.get(i).name().equals(promised.get(i).name()));
+    }
+
+    /** Whether this shape infers other types for parameters than these, which a client could declare by their OIDs. */
+    public boolean hasDriftedFrom(List<SqlType> types) {
+        return types.size() == parameters.size()
+                && !types.equals(parameters)
+                && types.stream().allMatch(type -> SqlType.ofOid(type.oid()).equals(Optional.of(type)));
     }
 
     public boolean takesAnEnum() {

@@ -83,6 +83,11 @@ public final class Statements {
         return parse(job, new Key(text, List.of(), types, zone));
     }
 
+    /** A prepared statement as if its client had declared these types for its parameters. */
+    public CompletableFuture<CachedStatement> declare(Job job, CachedStatement prepared, List<SqlType> types) {
+        return parse(job, prepared.key.text, types, prepared.key.zone).thenApply(List::getFirst);
+    }
+
     private CompletableFuture<List<CachedStatement>> parse(Job job, Key key) {
         String text = key.text;
         if (text.length() > MAX_TEXT_CHARACTERS) {
