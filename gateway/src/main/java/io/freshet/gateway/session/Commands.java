@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Statements about the session itself: transactions, settings and cursors. */
 final class Commands {
-    private static final TransactionModes NO_MODES = new TransactionModes(null, null);
 
     private final Session session;
     private final Transactions transactions;
@@ -150,26 +149,14 @@ final class Commands {
         if (set.local()) {
             warnOutsideBlocks("SET LOCAL");
         }
-        switch (Setting.named(set.name()).orElse(null)) {
-            case TRANSACTION_ISOLATION ->
-                transactions
-                        .current()
-                        .setModes(
-                                value == null
-                                        ? NO_MODES
-                                        : new TransactionModes(Setting.DEFAULT_ISOLATION.accept(value), null));
-            case TRANSACTION_READ_ONLY ->
-                transactions
-                        .current()
-                        .setModes(
-                                value == null
-                                        ? NO_MODES
-                                        : new TransactionModes(
-                                                null,
-                                                Setting.DEFAULT_READ_ONLY
-                                                        .accept(value)
-                                                        .equals("on")));
-            case null, default -> change(set.name(), value, set.local());
+        Setting known = Setting.named(set.name()).orElse(null);
+        if (value != null && known == Setting.TRANSACTION_ISOLATION) {
+            transactions.current().setModes(new TransactionModes(Setting.DEFAULT_ISOLATION.accept(value), null));
+        } else if (value != null && known == Setting.TRANSACTION_READ_ONLY) {
+            boolean readOnly = Setting.DEFAULT_READ_ONLY.accept(value).equals("on");
+            transactions.current().setModes(new TransactionModes(null, readOnly));
+        } else {
+            change(set.name(), value, set.local());
         }
         return "SET";
     }

@@ -69,7 +69,7 @@ final class SessionCalls {
     }
 
     private CompletableFuture<Execution> answer() {
-        Runnable undoSettings = session.settings.undo();
+        Runnable undoSettings = session.settings.rewind();
         if (planned.prepared().statement() instanceof Bound.ExplainQuery explain && !explain.analyze()) {
             return Futures.andFinally(callAll(true), undoSettings);
         }

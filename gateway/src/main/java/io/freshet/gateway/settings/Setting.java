@@ -18,7 +18,8 @@ public enum Setting {
     BYTEA_OUTPUT("bytea_output", "hex", false, Values.only("hex", "hex")),
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", false, Values::bool),
     CLIENT_ENCODING("client_encoding", "UTF8", true, Values.only("UTF8", "utf-?8|unicode|sql_ascii")),
-    CLIENT_MIN_MESSAGES("client_min_messages", "notice", false, Values.oneOf("debug[1-5]?|log|notice|warning|error")),
+    CLIENT_MIN_MESSAGES(
+            "client_min_messages", "notice", false, Values.oneOf("debug[1-5]?|log|info|notice|warning|error")),
     DATE_STYLE("DateStyle", "ISO, MDY", true, Values.only("ISO, MDY", "(iso|mdy|us)(, *(iso|mdy|us))?")),
     DEFAULT_ISOLATION(
             "default_transaction_isolation",
@@ -30,7 +31,7 @@ public enum Setting {
      * only read. There is no gain to measure, and no journal entry.
      */
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", true, Values::bool),
-    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, Values.oneOf("[1-3]")),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, Values::extraFloatDigits),
     FRONTIER("freshet.frontier", "", true, null),
     LAG_MS("freshet.lag_ms", "", true, null),
     LAST_COMMIT("freshet.last_commit", "", true, null),
@@ -67,10 +68,10 @@ public enum Setting {
      * than wait. See journal/late-writes.md.
      */
     STATEMENT_TIMEOUT("statement_timeout", "0", false, Values::duration),
-    SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, Values.oneOf("on|off|local|remote_write|remote_apply")),
+    SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, Values::synchronousCommit),
     TIME_ZONE("TimeZone", "UTC", true, SessionZones::spelling),
-    TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, null),
-    TRANSACTION_READ_ONLY("transaction_read_only", "off", false, null);
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, Values.transactionMode()),
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Values.transactionMode());
 
     private static final Map<String, Setting> BY_NAME = Arrays.stream(values())
             .collect(Collectors.toUnmodifiableMap(setting -> setting.sqlName.toLowerCase(Locale.ROOT), s -> s));

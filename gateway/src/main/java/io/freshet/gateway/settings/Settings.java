@@ -31,6 +31,9 @@ public final class Settings implements AutoCloseable {
     private Map<String, String> pending;
     private Map<String, String> current;
 
+    /** Each name of an application's own that has ever been set, as ''. In PostgreSQL neither a rollback nor a reset forgets one. */
+    private Map<String, String> defined = Map.of();
+
     /** Values that the session itself sets, and that outlive a rollback. */
     private final Map<Setting, String> facts = new EnumMap<>(Setting.class);
 
@@ -72,7 +75,9 @@ public final class Settings implements AutoCloseable {
     }
 
     public Optional<String> find(String name) {
-        return Setting.named(name).map(this::get).or(() -> Optional.ofNullable(current.get(key(name))));
+        return Setting.named(name)
+                .map(this::get)
+                .or(() -> Optional.ofNullable(current.getOrDefault(key(name), defined.get(key(name)))));
     }
 
     public String get(String name) {
@@ -91,7 +96,10 @@ public final class Settings implements AutoCloseable {
         Map<String, String> changed = with(current, key, accepted);
         Map<String, String> lasting = local ? pending : with(pending, key, accepted);
         long live = weight(lasting) + weight(changed);
-        memory.resize(weight(committed) + live);
+        Map<String, String> known =
+                Setting.named(name).isPresent() || defined.containsKey(key) ? defined : with(defined, key, "");
+        memory.resize(weight(committed) + live + weight(known));
+        defined = known;
         mostBytes = Math.max(mostBytes, live);
         newMapBytes = (long) BYTES_PER_ENTRY * (changed.size() + lasting.size());
         newValueBytes += weight(key) + weight(accepted);
@@ -131,6 +139,16 @@ public final class Settings implements AutoCloseable {
         return () -> {
             pending = pendingNow;
             use(currentNow);
+        };
+    }
+
+    /** The same for work that is done again or not at all, and so must leave no trace: it also forgets the names defined since. */
+    public Runnable rewind() {
+        Runnable undo = undo();
+        Map<String, String> definedNow = defined;
+        return () -> {
+            undo.run();
+            defined = definedNow;
         };
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.gateway.settings;
 
+import io.freshet.core.SqlException;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -57,6 +58,26 @@ final class Values {
             case "on", "true", "t", "yes", "y", "1" -> "on";
             case "off", "false", "f", "no", "n", "0" -> "off";
             default -> throw new IllegalArgumentException();
+        };
+    }
+
+    static String synchronousCommit(String text) {
+        String lower = text.toLowerCase(Locale.ROOT);
+        return lower.matches("local|remote_write|remote_apply") ? lower : bool(text);
+    }
+
+    /** Any positive number asks for the shortest exact digits. The others round. */
+    static String extraFloatDigits(String text) {
+        if (text.matches("0|-([1-9]|1[0-5])")) {
+            throw SqlException.unsupported("extra_float_digits below 1");
+        }
+        return oneOf("[1-3]").apply(text);
+    }
+
+    /** A transaction keeps its modes itself, and only SET with a value reaches it. */
+    static UnaryOperator<String> transactionMode() {
+        return _ -> {
+            throw SqlException.unsupported("changing a transaction's mode other than by SET with a value");
         };
     }
 

@@ -91,7 +91,7 @@ public final class Transactions {
     public Runnable restart() {
         boolean explicit = inBlock();
         TransactionModes modes = current().modes();
-        Runnable restoreSettings = settings.undo();
+        Runnable restoreSettings = settings.rewind();
         return () -> {
             rollback();
             (explicit ? begin() : current()).setModes(modes);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.freshet.core.SqlException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,8 @@ class SettingsTest {
         "timezone, etc/utc, Etc/UTC",
         "timezone, -7, <-07>+07",
         "datestyle, ISO, 'ISO, MDY'",
+        "synchronous_commit, TRUE, on",
+        "client_min_messages, info, info",
         "my.own, Anything, Anything"
     })
     void showsValuesInTheirUsualSpelling(String name, String value, String shown) {
@@ -46,6 +49,9 @@ class SettingsTest {
         "freshet.min_frontier, orders, 22023",
         "freshet.min_frontiers, a:1, 42704",
         "freshet.last_commit, a:1, 55P02",
+        "extra_float_digits, 0, 0A000",
+        "extra_float_digits, 4, 22023",
+        "transaction_read_only, , 0A000",
         "nonsense, 1, 42704",
         "timezone, Asia/Nowhere, 22023",
         "datestyle, 'ISO, DMY', 0A000"
@@ -67,6 +73,33 @@ class SettingsTest {
         assertThat(settings.statementTimeoutMillis()).isEqualTo(2000);
         settings.endTransaction(false);
         assertThat(settings.statementTimeoutMillis()).isEqualTo(5);
+    }
+
+    @Test
+    void aNameThatWasSetStaysDefined() {
+        settings.set("app.local", "7", true);
+        settings.endTransaction(true);
+        Runnable savepoint = settings.undo();
+        settings.set("app.undone", "7", false);
+        savepoint.run();
+        settings.set("app.reset", "7", false);
+        settings.resetAll();
+        settings.endTransaction(false);
+
+        assertThat(List.of("app.local", "App.Undone", "app.reset"))
+                .map(settings::get)
+                .containsOnly("");
+        assertThat(settings.find("app.never")).isEmpty();
+    }
+
+    @Test
+    void aRerunDoesNotSeeTheNamesOfItsFirstTry() {
+        Runnable restart = settings.rewind();
+        settings.set("app.tried", "7", false);
+        settings.endTransaction(false);
+        restart.run();
+
+        assertThat(settings.find("app.tried")).isEmpty();
     }
 
     @Test

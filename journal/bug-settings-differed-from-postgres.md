@@ -1,0 +1,13 @@
+# Settings differed from PostgreSQL's
+
+A tester who had not written the code found these, by sending the same statements to both (`sql/settings-differ-from-postgres`).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After `SET LOCAL app.x`, a rollback or `RESET ALL`, `current_setting('app.x')` gave `42704`, where PostgreSQL gives `''` | An earlier map of values was put back, which lacked the name | A session keeps the names apart. A rerun of a transaction, and a trial of `set_config`, forget those that they defined. |
+| `set_config` and `RESET` of a transaction's mode gave `55P02`, and `SET ... TO DEFAULT` did nothing | Only `SET` with a value knew these two settings | All three give `0A000`. PostgreSQL does so for the last two. |
+| `synchronous_commit = true`, `client_min_messages = info` and `extra_float_digits = 0` gave `22023` | The lists of values were short | The first two are taken, and the last gives `0A000` |
+
+**Test.** `SettingsTest`, and the script, which was seen to fail before. **Cost.** The names count toward a session's memory, and may take 1 MB.
+
+**Still open.** A setting of PostgreSQL's that Freshet lacks, such as `transaction_timeout`, gives `42704` (`promise/unknown-setting-of-postgres-is-called-unrecognized`). Telling those from misspellings takes a list of all of them. No fix was tried.
