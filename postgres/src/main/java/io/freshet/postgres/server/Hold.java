@@ -42,6 +42,15 @@ public record Hold(SourceDef source, long owner) {
             GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT EXECUTE ON FUNCTION %1$s.take() TO %2$s; GRANT UPDATE ON %1$s.armed TO %2$s;
             GRANT SELECT ON %1$s.armed TO PUBLIC; GRANT EXECUTE ON FUNCTION %1$s.is_first() TO PUBLIC""";
 
+    /**
+     * What {@code pg_dump} needs. Whoever can name the gate can keep the hold from being taken, since merely preparing a
+     * statement locks it. So these go only to owners, who can do that through their tables anyway.
+     */
+    private static final String DUMP_GRANTS = """
+            SELECT format('GRANT USAGE ON SCHEMA %1$s TO %%1$s; GRANT SELECT ON %1$s.gate TO %%1$s', role)
+            FROM (SELECT 'pg_database_owner' UNION SELECT relowner::regrole::text FROM pg_class
+                  WHERE oid = ANY (%2$s) AND NOT pg_has_role(relowner, 'pg_database_owner', 'USAGE')) owners(role)""";
+
     /** Default privileges may have given these away, and an earlier release did. */
     private static final String REVOCATIONS = """
             SELECT DISTINCT format('REVOKE ALL ON %%s FROM %%s', what, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
@@ -57,6 +66,12 @@ public record Hold(SourceDef source, long owner) {
             CREATE OR REPLACE FUNCTION %1$s.%2$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET lock_timeout = 0 AS $$
             BEGIN LOCK TABLE %1$s.gate IN ROW SHARE MODE; RETURN NULL; END $$;
             REVOKE ALL ON FUNCTION %1$s.%2$s() FROM PUBLIC""";
+
+    /**
+     * A new partition gets its parent's trigger, with the privileges of whoever owns the parent by then. To put the function
+     * on any other table, a role must be able to name the schema.
+     */
+    private static final String PARTITION_GRANT = "GRANT EXECUTE ON FUNCTION %s.%s() TO PUBLIC";
 
     /**
      * The condition queues the trigger once for each transaction, however many rows it changes. Each has a name of its own,
@@ -118,9 +133,9 @@ public record Hold(SourceDef source, long owner) {
     /** Installs the hold, or extends it to the tables that lack it. Each table is locked alone, for an instant. */
     public void install(Session primary, Layout layout) throws SQLException, InterruptedException {
         primary.execute(PATIENCE + "; BEGIN; " + GATE.formatted(schema()));
-        for (String revocation : primary.all(REVOCATIONS.formatted(schema()), row -> row.getString(1))) {
-            primary.execute(revocation);
-        }
+        executeEach(primary, REVOCATIONS.formatted(schema()));
+        List<Long> oids = layout.tables().stream().map(Layout.Table::oid).toList();
+        executeEach(primary, DUMP_GRANTS.formatted(schema(), Session.oids(oids)));
         String roles = source.servers().stream()
                 .map(server -> Session.identifier(server.user()))
                 .distinct()
@@ -135,14 +150,14 @@ public record Hold(SourceDef source, long owner) {
         String guard = primary.one(GUARD.formatted(schema()), row -> row.getString(1));
         List<Trigger> triggers = triggers(primary);
         if (triggers.stream().anyMatch(trigger -> trigger.function().equals(SHARED_FUNCTION))) {
-            primary.execute(PASS.formatted(schema(), SHARED_FUNCTION));
+            primary.execute(pass(SHARED_FUNCTION, layout.tables().stream().anyMatch(Layout.Table::partitioned)));
         }
         for (Layout.Table table : layout.tables()) {
             if (triggers.stream().noneMatch(trigger -> trigger.table() == table.oid())) {
                 String function = OWN_FUNCTION + table.oid();
                 persist(
                         primary,
-                        PASS.formatted(schema(), function) + "; "
+                        pass(function, table.partitioned()) + "; "
                                 + TRIGGER.formatted(schema(), function, table.sqlName(), guard));
             }
         }
@@ -167,6 +182,18 @@ public record Hold(SourceDef source, long owner) {
 
     public String removal() {
         return "DROP SCHEMA IF EXISTS " + schema() + " CASCADE";
+    }
+
+    private String pass(String function, boolean partitioned) {
+        return PASS.formatted(schema(), function)
+                + (partitioned ? "; " + PARTITION_GRANT.formatted(schema(), function) : "");
+    }
+
+    /** Runs the statements that the query gives. */
+    private static void executeEach(Session session, String query) throws SQLException {
+        for (String statement : session.all(query, row -> row.getString(1))) {
+            session.execute(statement);
+        }
     }
 
     private void drop(Session primary, Trigger trigger) throws SQLException, InterruptedException {
