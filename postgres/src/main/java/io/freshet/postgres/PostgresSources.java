@@ -9,6 +9,7 @@ import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.feed.UsedNames;
 import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -190,9 +191,16 @@ public final class PostgresSources {
     private List<String> clean(SourceDef source, List<SourceDef.Server> servers, boolean withHold) {
         Slot slot = Slot.of(source, config);
         Hold hold = Hold.of(source, config);
+        // The catalog no longer has these servers, so no leader has a right to its sessions, which could yet make a
+        // slot.
+        LeaderMark nobody = LeaderMark.of(source, config, () -> true);
+        Work vacate = session -> {
+            nobody.endOthers(session);
+            slot.drop(session);
+        };
         List<String> left = new ArrayList<>();
         for (SourceDef.Server server : servers) {
-            if (tryOn(server, slot::drop, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {
+            if (tryOn(server, vacate, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {
                 tryOn(
                         server,
                         session -> {

@@ -34,6 +34,12 @@ class PostgresFiltersTest {
                             WHERE locktype = 'advisory' AND datname = current_database()"""))
                     .as("the marks by which a new leader ends the session that read them")
                     .isNotEmpty();
+            TestCluster.await(
+                    "a mark on that session, and on every WAL sender",
+                    () -> source.query(source.servers.standby(), """
+                                    SELECT FROM pg_stat_activity
+                                    WHERE datname = current_database() AND (backend_type = 'walsender' OR query = 'COMMIT')
+                                      AND pid NOT IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory')""").isEmpty());
         }
     }
 

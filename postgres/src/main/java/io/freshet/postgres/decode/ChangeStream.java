@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
-import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -40,7 +39,6 @@ public final class ChangeStream implements AutoCloseable {
      * @param outbox restarted at the log's head
      * @param log gives where the committed log stands
      * @param sessions for asking the same server about rows; the caller closes them
-     * @param mark for those sessions, which lock tables
      * @param files makes one for what can't be decoded yet
      */
     public record Job(
@@ -49,7 +47,6 @@ public final class ChangeStream implements AutoCloseable {
             Supplier<Standing> log,
             Sessions sessions,
             SourceDef.Server server,
-            CopyMark mark,
             Supplier<BlockFile> files) {}
 
     private final Session session;
@@ -88,8 +85,7 @@ public final class ChangeStream implements AutoCloseable {
                 .daemon()
                 .name(Thread.currentThread().getName() + "-decode")
                 .start(() -> {
-                    EnteringRows rows =
-                            new EnteringRows(job.sessions(), job.server(), job.mark(), () -> sendStatus(false));
+                    EnteringRows rows = new EnteringRows(job.sessions(), job.server(), () -> sendStatus(false));
                     try (Lookahead ahead =
                             new Lookahead(job, rows, codePage, new Decoder(job, this::awaitRoom, codePage))) {
                         read(ahead);

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -74,17 +74,15 @@ final class EnteringRows {
 
     private final Sessions sessions;
     private final SourceDef.Server server;
-    private final CopyMark mark;
     private final Pulse pulse;
     private @Nullable Session session;
     private WalPages pages = new WalPages(1, 1);
     private long restedAtNanos = System.nanoTime();
 
     /** The caller closes the sessions. */
-    EnteringRows(Sessions sessions, SourceDef.Server server, CopyMark mark, Pulse pulse) {
+    EnteringRows(Sessions sessions, SourceDef.Server server, Pulse pulse) {
         this.sessions = sessions;
         this.server = server;
-        this.mark = mark;
         this.pulse = pulse;
     }
 
@@ -103,8 +101,7 @@ final class EnteringRows {
         try {
             if (session == null) {
                 session = sessions.open(server, TIMEOUT);
-                mark.putOn(session);
-                session.execute("SET lock_timeout = '100ms'; " + CopyMark.LIMIT_SILENCE);
+                session.execute("SET lock_timeout = '100ms'; " + LeaderMark.LIMIT_SILENCE);
                 pages = WalPages.of(session);
             }
             awaitVisible(session, new HashSet<>(xids));

@@ -45,6 +45,14 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
         }
     }
 
+    /**
+     * To be called before a lasting slot is made, once the session that will make it is open. A statement that takes the
+     * server from the source after this ends that session before it drops the slot, so none is left behind.
+     */
+    void confirmForSlot() throws Stall, InterruptedException {
+        confirm();
+    }
+
     /** The furthest position of the source that any view may have reached, or 0. */
     long shown() throws Stall, InterruptedException {
         if (!controller.isConnected()) {

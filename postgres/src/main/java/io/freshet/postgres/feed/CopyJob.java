@@ -60,7 +60,7 @@ final class CopyJob implements AutoCloseable {
             Semaphore slotTurn) {
         this.bench = bench;
         this.server = server;
-        this.sessions = new Sessions(bench.env().config());
+        this.sessions = bench.newSessions();
         this.tables = offered;
         this.backlogs = backlogs;
         this.slotTurn = slotTurn;

@@ -3,7 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
-import io.freshet.postgres.server.CopyMark;
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -19,9 +19,13 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Sessions that all see the snapshot which a new slot has exported. They can outlast the slot. */
 final class Export implements AutoCloseable {
+    /** Well within {@link LeaderMark#LIMIT_SILENCE}. */
+    private static final Duration CHECK_PERIOD = Duration.ofSeconds(5);
+
     private final Workbench bench;
     private final Sessions sessions;
     private final SourceDef.Server server;
@@ -81,7 +85,7 @@ final class Export implements AutoCloseable {
             };
             List<Future<Boolean>> working = copying.stream()
                     .map(session -> ended.submit(() -> {
-                        session.execute(CopyMark.LIMIT_SILENCE);
+                        session.execute(LeaderMark.LIMIT_SILENCE);
                         if (session.equals(session())) {
                             copier.work(session, bounded);
                         } else {
@@ -92,8 +96,15 @@ final class Export implements AutoCloseable {
                         return true;
                     }))
                     .toList();
-            for (int left = working.size(); left > 0; left--) {
-                ended.take().get();
+            pruning.limitSilence();
+            for (int left = working.size(); left > 0; ) {
+                Future<Boolean> done = ended.poll(CHECK_PERIOD.toNanos(), TimeUnit.NANOSECONDS);
+                if (done == null) {
+                    pruning.check();
+                } else {
+                    done.get();
+                    left--;
+                }
             }
             pruning.check();
             close();
@@ -118,7 +129,6 @@ final class Export implements AutoCloseable {
     private void enter() throws SQLException {
         Session session = sessions.open(server, Duration.ZERO);
         copying.add(session);
-        bench.mark().putOn(session);
         session.execute(Publication.BEGIN + "; SET TRANSACTION SNAPSHOT " + Session.literal(start.snapshot()));
     }
 }

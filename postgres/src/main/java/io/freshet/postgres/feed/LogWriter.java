@@ -9,8 +9,10 @@ import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -106,6 +108,13 @@ final class LogWriter {
         BlockingQueue<T> result = new LinkedBlockingQueue<>();
         post(log -> log.whenApplied(() -> result.add(reader.apply(log))));
         return result.take();
+    }
+
+    /** Asks the quorum whether this feeder's leadership still holds. No answer within a second counts as no. */
+    boolean confirmLead() throws InterruptedException {
+        CountDownLatch confirmed = new CountDownLatch(1);
+        post(log -> log.whenConfirmed(confirmed::countDown));
+        return confirmed.await(1, TimeUnit.SECONDS);
     }
 
     /** Runs the task on the loop. */

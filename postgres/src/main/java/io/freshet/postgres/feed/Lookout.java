@@ -4,9 +4,9 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Confidential;
 import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Timeline;
-import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -21,20 +21,25 @@ final class Lookout {
 
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    /** A leader that has been replaced can open more sessions before it hears of that. */
+    private static final Duration SWEEP_PERIOD = Duration.ofSeconds(10);
+
+    private static final String TOO_MANY_CONNECTIONS = "53300";
 
     private final SourceDef.Server server;
     private final Sessions sessions;
     private final Slot slot;
-    private final CopyMark mark;
+    private final LeaderMark mark;
     private final Hold hold;
     private final Runnable onLost;
     private final Semaphore pokes = new Semaphore(0);
     private @Nullable Sighting latest;
     private @Nullable String failure;
     private long finishedNanos = System.nanoTime();
+    private long sweepAtNanos = System.nanoTime();
 
     /** @param onLost called when the server closes the session, or stays silent for long */
-    Lookout(SourceDef.Server server, Sessions sessions, Slot slot, CopyMark mark, Hold hold, Runnable onLost) {
+    Lookout(SourceDef.Server server, Sessions sessions, Slot slot, LeaderMark mark, Hold hold, Runnable onLost) {
         this.server = server;
         this.sessions = sessions;
         this.slot = slot;
@@ -46,12 +51,11 @@ final class Lookout {
     /** Returns only when the thread is interrupted. */
     void watch() throws InterruptedException {
         while (true) {
-            try (Session session = sessions.openForReplication(server, TIMEOUT)) {
-                // Only at first, since a leader that has been deposed meanwhile would end its successor's.
-                if (latest() == null) {
-                    mark.endOthers(session);
-                }
+            try (Session session = connect()) {
                 for (Sighting last = null; ; rest()) {
+                    if (isSweepDue()) {
+                        sweep(session);
+                    }
                     last = look(session, last);
                     finish(last, null, last.atNanos());
                 }
@@ -88,6 +92,31 @@ final class Lookout {
     synchronized void await(long nanos, long deadline) throws InterruptedException {
         while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+    }
+
+    /** Earlier leaders may have all the WAL senders, and an ordinary session needs none. */
+    private Session connect() throws SQLException, InterruptedException {
+        try {
+            return sessions.openForReplication(server, TIMEOUT);
+        } catch (SQLException e) {
+            if (!TOO_MANY_CONNECTIONS.equals(e.getSQLState()) || !isSweepDue()) {
+                throw e;
+            }
+            try (Session ordinary = sessions.open(server, TIMEOUT)) {
+                sweep(ordinary);
+            }
+            return sessions.openForReplication(server, TIMEOUT);
+        }
+    }
+
+    private boolean isSweepDue() {
+        return System.nanoTime() - sweepAtNanos >= 0;
+    }
+
+    private void sweep(Session session) throws SQLException, InterruptedException {
+        if (mark.endOthers(session)) {
+            sweepAtNanos = System.nanoTime() + SWEEP_PERIOD.toNanos();
         }
     }
 

@@ -11,8 +11,8 @@ import io.freshet.postgres.log.Feeder;
 import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
@@ -90,10 +90,10 @@ public final class PostgresFeeder implements Feeder {
             Supplier<@Nullable String> shortage) {
         this.env = env;
         this.intake = intake;
-        this.watching = new Sessions(env.config());
         Slot slot = Slot.of(source, cluster);
-        CopyMark mark = CopyMark.ofNewLeader(slot);
         LogWriter log = new LogWriter(env, intake);
+        LeaderMark mark = LeaderMark.of(source, cluster, log::confirmLead);
+        this.watching = new Sessions(env.config(), mark);
         Servers servers =
                 new Servers(source, watching, slot, mark, Hold.of(source, cluster), log::standing, this::onLost);
         Hastener hastener = new Hastener(watching, servers);
@@ -113,9 +113,7 @@ public final class PostgresFeeder implements Feeder {
         this.meters = new SourceMeters(env.metrics(), source.name());
         this.reporter = env.every(REPORT_PERIOD, this::report);
         servers.lookouts().forEach(lookout -> start("lookout", lookout::watch));
-        start(
-                "spares",
-                () -> new SpareSlots(watching, slot, servers, hastener).keep(this::streamingFrom, log::standing));
+        start("spares", () -> new SpareSlots(watching, bench).keep(this::streamingFrom, log::standing));
         start("restart", () -> new RestartPoint(watching, servers).keepNear(() -> streamingFrom() != null));
         start("feed", this::feed);
     }
@@ -216,7 +214,7 @@ public final class PostgresFeeder implements Feeder {
         Survey.Choice choice = bench.servers()
                 .ask(hasStalled ? LONG_SURVEY_PATIENCE : SURVEY_PATIENCE)
                 .choose(log, System.nanoTime() - followedAtNanos < patience);
-        try (Sessions sessions = new Sessions(env.config())) {
+        try (Sessions sessions = bench.newSessions()) {
             current = new Try(choice.from().server(), sessions);
             if (Thread.interrupted()) {
                 throw new InterruptedException();

@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Slot;
@@ -55,11 +56,12 @@ final class PruneWatch implements AutoCloseable {
 
     /** Returns only if all that has been read from the snapshot so far is right. */
     void check() throws SQLException {
-        try {
-            session.execute("SELECT");
-        } catch (SQLException e) {
-            throw begunAt == 0 ? e : unprotected(e);
-        }
+        run("SELECT");
+    }
+
+    /** From now on, the server ends the transaction unless {@link #check} is called every minute. */
+    void limitSilence() throws SQLException {
+        run(LeaderMark.LIMIT_SILENCE);
     }
 
     @Override
@@ -82,6 +84,14 @@ final class PruneWatch implements AutoCloseable {
             failure = e;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void run(String sql) throws SQLException {
+        try {
+            session.execute(sql);
+        } catch (SQLException e) {
+            throw begunAt == 0 ? e : unprotected(e);
         }
     }
 

@@ -3,8 +3,8 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.server.CopyMark;
 import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import java.time.Duration;
@@ -38,7 +38,7 @@ final class Servers {
             SourceDef source,
             Sessions sessions,
             Slot slot,
-            CopyMark mark,
+            LeaderMark mark,
             Hold hold,
             Supplier<Standing> log,
             Consumer<SourceDef.Server> onLost) {

@@ -57,7 +57,6 @@ final class Snapshot {
     void take(Session control, CatalogWatch watch, List<Sighting> kin)
             throws SQLException, Stall, InterruptedException {
         bench.checkRoom();
-        // No slot may be made for a source that has been dropped.
         Catalog catalog = bench.catalog().confirm();
         long shown = bench.catalog().shown();
         Optional<Ledger> last = Ledger.of(log.standing());
@@ -74,8 +73,7 @@ final class Snapshot {
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO);
-                Export export =
-                        new Export(bench, sessions, server, () -> bench.slot().create(exporter, true))) {
+                Export export = export(exporter)) {
             long position = export.position();
             checkAhead(position, Math.max(shown, log.standing().head()));
             Layout layout = Publication.describeWithin(
@@ -84,6 +82,8 @@ final class Snapshot {
             Ledger ledger = ledgerFor(layout, position, catalog, renewed, past)
                     .witnessed(continuity.witnessBy(position), List.of());
             TableCopier copier = export.prepare(ledger.tables());
+            // Its transaction has no limit, and would hold vacuum back for as long as this node was paused.
+            exporter.close();
             if (!Set.copyOf(watch.refresh(true).tables()).containsAll(layout.tables())) {
                 throw Stall.waiting("the tables were altered as " + title + " began");
             }
@@ -102,6 +102,11 @@ final class Snapshot {
                             .readFrom(control.startedAt(), position)));
             log.flush();
         }
+    }
+
+    private Export export(Session exporter) throws SQLException, Stall, InterruptedException {
+        bench.catalog().confirmForSlot();
+        return new Export(bench, sessions, server, () -> bench.slot().create(exporter, true));
     }
 
     /**

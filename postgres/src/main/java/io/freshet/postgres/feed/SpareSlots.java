@@ -31,13 +31,15 @@ final class SpareSlots {
     private final Slot slot;
     private final Servers servers;
     private final Hastener hastener;
+    private final CatalogSync catalog;
     private final LogComparer logs;
 
-    SpareSlots(Sessions sessions, Slot slot, Servers servers, Hastener hastener) {
+    SpareSlots(Sessions sessions, Workbench bench) {
         this.sessions = sessions;
-        this.slot = slot;
-        this.servers = servers;
-        this.hastener = hastener;
+        this.slot = bench.slot();
+        this.servers = bench.servers();
+        this.hastener = bench.hastener();
+        this.catalog = bench.catalog();
         this.logs = new LogComparer(sessions, servers);
     }
 
@@ -61,6 +63,8 @@ final class SpareSlots {
                     if (read != null && !read.equals(seen) && mayTouch(survey, seen, now.head())) {
                         keep(seen, read, now.head(), round % PERIODS_BETWEEN_ADVANCES == 0);
                     }
+                } catch (Stall e) {
+                    LOG.debug("The spare slot {} on {} waits: {}", slot.name(), seen.server(), e.getMessage());
                 } catch (SQLException e) {
                     LOG.warn(
                             "Could not keep the spare slot {} on {}: {}",
@@ -85,7 +89,7 @@ final class SpareSlots {
     }
 
     private void keep(Sighting seen, Sighting read, long head, boolean advance)
-            throws SQLException, InterruptedException {
+            throws SQLException, Stall, InterruptedException {
         Slot.State state = seen.slot();
         boolean usable = state != null && !state.lost();
         boolean behind = state != null && state.confirmed() < Math.min(head, seen.position());
@@ -102,6 +106,7 @@ final class SpareSlots {
             } else if (usable && !slot.isOfAnotherDatabase(session)) {
                 slot.advance(session, shared);
             } else {
+                catalog.confirmForSlot();
                 hastener.create(() -> slot.create(session, false));
             }
         }

@@ -3,7 +3,8 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
-import io.freshet.postgres.server.CopyMark;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
@@ -21,7 +22,7 @@ record Workbench(
         Env env,
         SourceDef source,
         Slot slot,
-        CopyMark mark,
+        LeaderMark mark,
         LogWriter log,
         Outbox outbox,
         Servers servers,
@@ -34,6 +35,11 @@ record Workbench(
     /** Only the leader has such files, so no majority's disks fill, and they may take half of its reserve. */
     BlockFile newFile() {
         return new BlockFile(env.disk(), env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2);
+    }
+
+    /** The next leader ends any that this one leaves open. */
+    Sessions newSessions() {
+        return new Sessions(env.config(), mark);
     }
 
     void checkRoom() throws Stall {

@@ -11,13 +11,18 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /** Opens sessions, and can break them all from any thread, which ends whatever blocks in them. */
 public final class Sessions implements AutoCloseable {
     private static final String CONNECT_SECONDS = "2";
-    /** Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. */
+    /**
+     * Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. These
+     * statements' own transaction begins at the server's default level, and a standby runs no query in a serializable one.
+     */
     private static final String SETTINGS = """
+            SET transaction_isolation = 'read committed';
             SET search_path = pg_catalog, pg_temp; SET timezone = 'UTC'; SET datestyle = 'ISO, MDY'; SET intervalstyle = postgres;
             SET extra_float_digits = 3; SET bytea_output = hex;  SET standard_conforming_strings = on;
             SET row_security = off; SET jit = off; SET synchronous_commit = local; SET tcp_keepalives_idle = 10;
@@ -26,11 +31,18 @@ public final class Sessions implements AutoCloseable {
                 'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout')""";
 
     private final ClusterConfig config;
+    private final @Nullable LeaderMark mark;
     private final Set<Session> open = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     public Sessions(ClusterConfig config) {
+        this(config, null);
+    }
+
+    /** @param mark for every session, if they are a leader's */
+    public Sessions(ClusterConfig config, @Nullable LeaderMark mark) {
         this.config = config;
+        this.mark = mark;
     }
 
     /**
@@ -95,6 +107,9 @@ public final class Sessions implements AutoCloseable {
                 session.close();
             }
             session.execute(SETTINGS);
+            if (mark != null) {
+                mark.putOn(session);
+            }
             session.acceptAnyBytes();
             session.setTimeout(timeout);
             return session;

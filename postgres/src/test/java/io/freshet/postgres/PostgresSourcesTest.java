@@ -1,0 +1,36 @@
+package io.freshet.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Urls;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.testkit.PostgresServer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PostgresSourcesTest {
+    private final ClusterConfig config = ClusterConfig.of(List.of());
+
+    @Test
+    void aLeaderLosesTheSessionsThatCouldMakeASlotOnAServerThatIsLeftOut() throws SQLException {
+        SourceDef.Server server = Urls.parse("primary", PostgresServer.shared().url("postgres"), config);
+        SourceDef source = new SourceDef(77, "s", List.of(server), "p", 0, 0);
+        try (Sessions leader = new Sessions(config, LeaderMark.of(source, config, () -> true))) {
+            Session session = leader.open(server, Duration.ZERO);
+            PostgresSources sources = new PostgresSources(config);
+
+            assertThat(sources.leave(source, source)).isEmpty();
+            assertThat(session.startedAt()).isPositive();
+
+            assertThat(sources.leave(source, source.on(List.of()))).isEmpty();
+            assertThatThrownBy(() -> session.execute("SELECT pg_sleep(5)")).isInstanceOf(SQLException.class);
+        }
+    }
+}
