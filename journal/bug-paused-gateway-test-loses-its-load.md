@@ -8,3 +8,6 @@ Found by CI, and by two full runs before it. The test was wrong, and no fault of
 With its errors printed, the clients had all ended with "Read timed out" after 600 commits.
 
 **Fix.** The clients wait for as long as it takes, and the test cuts their connections one second after the pause. The clients, their statements, the pauses, the allowance and the assertions are the same.
+
+**Second reader.** A tester who had not written the change agreed that the old test was wrong. With `LeaderWriter`'s wait after a pause taken out, the new one saw late commits in 5 of 20 pauses, where the old had seen them in 2 and 5 of 16.
+A stall of 1.8 s before the pause would still fail it, by `57P03`.

@@ -70,7 +70,7 @@ class FailoverTest {
         List<SimNode> busy = leaderIsBusy ? List.of(group.leader()) : group.followers();
         proposeHugeCommand(group);
         busy.forEach(SimNode::pause);
-        group.sim.runFor(ofMillis(1400));
+        group.sim.runFor(ofMillis(1200));
         busy.forEach(SimNode::resume);
         group.commit(2);
         assertThat(group.terms).hasSize(1);
@@ -79,7 +79,7 @@ class FailoverTest {
     @Test
     void aHugeCommandExcusesNoDeathAndOnlySomeSilenceForAWhile() {
         assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::kill)).isLessThan(ofMillis(450));
-        assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::pause)).isLessThan(ofMillis(2100));
+        assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::pause)).isLessThan(ofMillis(1700));
         assertThat(outageAfterHugeCommand(ofMillis(6500), SimNode::pause)).isLessThan(ofMillis(700));
     }
 

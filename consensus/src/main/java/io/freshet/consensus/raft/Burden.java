@@ -11,7 +11,9 @@ final class Burden {
     private static final long HEAVY_BYTES = 4 << 20;
 
     private static final Duration PER_MEBIBYTE = Duration.ofMillis(100);
-    private static final Duration MOST = Duration.ofSeconds(2);
+
+    /** A leader that has really gone must still be replaced before the leases of its writers run out. */
+    private static final Duration MOST = Duration.ofSeconds(1);
 
     /** The command is applied, served to readers and checkpointed after it has been logged. */
     private static final Duration AFTERMATH = Duration.ofSeconds(5);

@@ -284,7 +284,7 @@ public final class RaftEngine {
         }
         if (state.term() > lastTermWithLeader) {
             lastTermWithLeader = state.term();
-            graceUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE) + burden.excusedMillis();
+            graceUntil = clock.millis() + Math.max(RaftClock.toMillis(NEW_LEADER_GRACE), burden.excusedMillis());
         }
         if (!isLeader() && clock.millis() < graceUntil) {
             node.leaderHeartbeatReceived();
