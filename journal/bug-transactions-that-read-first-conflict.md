@@ -17,4 +17,14 @@ The first fix also took a conflict with DDL for an outdated answer, which failed
 
 **Cost.** Two reads of a plain block can now see different states, as the manual says and as in PostgreSQL. They used to agree or fail.
 
-**Open** (`repeatable-block-that-only-reads-conflicts`). Above `READ COMMITTED` the second read still gives `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read. To read on at the first one's position, from a replica, was not tried.
+**Open** (`repeatable-block-that-only-reads-conflicts`). Above `READ COMMITTED` the second read still gives `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read.
+
+The developer tried two changes on real processes. A block read row 1, another client set rows 1 and 3 from 0 to 1, and the block read rows 2, 1 and 3. Both changes answer for row 2, which is all that the script asks. Neither was kept.
+
+| Attempt | Row 1 again | Row 3 | What it breaks |
+| --- | --- | --- | --- |
+| Read on at the primary, as under `READ COMMITTED` | 1 | 1 | The read is not repeatable, which is a wrong answer. |
+| Read tables at the block's moment, as views are | 0 | 0 | These are PostgreSQL's answers, but P25 says that a read of a table holds every commit acknowledged before it. Such reads would also need the controller and a replica. |
+
+No answer for row 1 or row 3 keeps both promises, so while P25 covers these blocks, `40001` is the only right outcome there. Row 2 could be answered, by showing from the log that it has not changed since the block's last good read.
+That was not built: the primary doesn't tell a read's position, and it would mend only reads of rows that nobody has changed.
