@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
@@ -80,12 +81,16 @@ public final class PostgresSources {
     public List<String> leave(SourceDef before, SourceDef after) {
         List<String> kept =
                 after.servers().stream().map(SourceDef.Server::toString).toList();
-        return clean(
-                before,
-                before.servers().stream()
-                        .filter(server -> !kept.contains(server.toString()))
-                        .toList(),
-                false);
+        List<SourceDef.Server> gone = new ArrayList<>(before.servers());
+        gone.removeIf(server -> kept.contains(server.toString()));
+        if (!gone.isEmpty()) {
+            // A server may have stayed under another address.
+            List<Long> runs = after.servers().stream()
+                    .flatMap(server -> runOf(server).stream())
+                    .toList();
+            gone.removeIf(server -> runOf(server).filter(runs::contains).isPresent());
+        }
+        return clean(before, gone, false);
     }
 
     /** Drops a dropped source's slots and its hold, and says what could not be. */
@@ -159,6 +164,15 @@ public final class PostgresSources {
 
     private static boolean isPrimary(Session session) throws SQLException {
         return session.one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1));
+    }
+
+    /** When the server was started, if it answers. */
+    private Optional<Long> runOf(SourceDef.Server server) {
+        try (Sessions sessions = new Sessions(config)) {
+            return Optional.of(sessions.open(server, REMOVAL_TIMEOUT).startedAt());
+        } catch (SQLException e) {
+            return Optional.empty();
+        }
     }
 
     private SourceDef.Server primaryOf(SourceDef source) {

@@ -7,9 +7,11 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.testkit.PostgresServer;
+import io.freshet.testkit.Relay;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +33,25 @@ class PostgresSourcesTest {
 
             assertThat(sources.leave(source, source.on(List.of()))).isEmpty();
             assertThatThrownBy(() -> session.execute("SELECT pg_sleep(5)")).isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void aServerThatOnlyGetsAnotherAddressKeepsItsSlot() throws SQLException {
+        PostgresServer postgres = PostgresServer.shared();
+        String url = postgres.url("postgres");
+        SourceDef.Server server = Urls.parse("primary", url, config);
+        SourceDef source = new SourceDef(78, "s", List.of(server), "p", 0, 0);
+        try (Relay relay = new Relay(postgres.port());
+                Sessions leader = new Sessions(config, LeaderMark.of(source, config, () -> true))) {
+            String relayed = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
+            Session session = leader.open(server, Duration.ZERO);
+            Slot slot = Slot.of(source, config);
+            session.execute("SELECT pg_create_physical_replication_slot('" + slot.name() + "')");
+
+            new PostgresSources(config).leave(source, source.on(List.of(Urls.parse("primary", relayed, config))));
+
+            assertThat(slot.state(session)).isPresent();
         }
     }
 }
