@@ -94,6 +94,11 @@ public final class LeaderLink<Q, R> {
         }
     }
 
+    /** Has the members that the session is not with greet the listener, if they live. */
+    void callRoll() {
+        search();
+    }
+
     /** The member that the current session is with, or null between sessions. */
     public @Nullable String leader() {
         return session == null ? null : session.link.peer();

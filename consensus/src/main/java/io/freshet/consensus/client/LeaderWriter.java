@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private static final Duration TICK = Duration.ofMillis(250);
+    private static final Duration ROLL_CALL = Duration.ofMillis(200);
 
     /** A commit isn't sent under a lease that has less than two thirds left. */
     private static final long FRESH_NANOS = WriteLease.TERM.toNanos() / 3;
@@ -74,8 +76,8 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private @Nullable Reading reading;
     private boolean readingEchoed;
 
-    /** Readings that ended a silence, and since which the sockets have not been read again. Nothing is sent meanwhile. */
-    private int wakings;
+    /** Roll calls, and readings that ended a silence since which the sockets have not been read. Nothing is sent meanwhile. */
+    private int holds;
 
     /** By then every lease that this writer has asked for has run out. */
     private long leaseEndNanos;
@@ -203,7 +205,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     private void sendWaiting() {
         revokeLapsed();
-        if (reading == null || isStale(reading) || wakings > 0 || unanswered.isEmpty()) {
+        if (reading == null || isStale(reading) || holds > 0 || unanswered.isEmpty()) {
 
             return;
         }
@@ -311,17 +313,29 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             onNewSession.run();
             unsent.clear();
             tenures.onConnected(member);
-            List<Runnable> cancels = new ArrayList<>();
             for (WriteRequest<Q, R> request : unanswered.values()) {
                 if (request.revoked != null) {
                     transmit(request);
                 } else {
-                    Tenures.suspicion(leader, request.leadersBesides(tenures.current()))
-                            .ifPresentOrElse(
-                                    reason -> cancels.add(() -> cancel(request, reason)), () -> unsent.add(request));
+                    unsent.add(request);
                 }
             }
-            cancels.forEach(Runnable::run);
+            // If this process was held up too, the earlier leaders have not had the chance to show that they live.
+            if (unsent.stream().anyMatch(request -> suspicion(request).isPresent())) {
+                holds++;
+                link.callRoll();
+                env.schedule(ROLL_CALL, () -> env.afterNextPoll(this::cancelSuspects));
+            }
+        }
+
+        private Optional<SqlError> suspicion(WriteRequest<Q, R> request) {
+            return Tenures.suspicion(leader, request.leadersBesides(tenures.current()));
+        }
+
+        private void cancelSuspects() {
+            List.copyOf(unsent).forEach(request -> suspicion(request).ifPresent(reason -> cancel(request, reason)));
+            holds--;
+            sendWaiting();
         }
 
         @Override
@@ -343,9 +357,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             reading = latest;
             readingEchoed = false;
             if (endsSilence) {
-                wakings++;
+                holds++;
                 env.afterNextPoll(() -> {
-                    wakings--;
+                    holds--;
                     sendWaiting();
                 });
             } else {

@@ -69,6 +69,18 @@ class LeaderWriterTest {
         assertThat(commit.failures).singleElement().asString().contains("was lost twice");
     }
 
+    @Test
+    void aRequestIsNotBlamedForLeadersThatGreetOnlyAfterTheirSuccessor() {
+        Commit commit = sendThroughLeaders(3, member -> {
+            sim.network().isolate(member);
+            if (member.equals("s-3")) {
+                sim.after(Duration.ofMillis(250), sim.network()::heal);
+            }
+        });
+
+        assertThat(commit.timesOffered).isEqualTo(3);
+    }
+
     /** Each leader in turn gets the request, meets this fate without answering, and stops leading. */
     private Commit sendThroughLeaders(int terms, Consumer<String> fate) {
         List<String> members = List.of("s-1", "s-2", "s-3");
