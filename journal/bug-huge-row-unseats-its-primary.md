@@ -27,10 +27,10 @@ One run each, of 15 updates. The machine's load was between 100 and 140.
 | on 8 cores, with 8 busy loops | the insert failed | none failed, 1 election |
 
 Those runs excused up to 2 s. A tester then paused a primary just after a row of 16 MB, and all 8 small writers of other tables got `57P03` in 3 of 4 tries: the wait had outlasted their leases.
-So at most 1 s is excused now, and the two tests' times were lowered to match.
+So at most 1 s is excused now, and the two tests' times were lowered to match. The tester's script, `pause-after-a-huge-row-fails-other-writes`, is now ok.
 
 **Tests.** `FailoverTest.membersThatAHugeCommandKeepsBusyCauseNoElection`, and `aHugeCommandExcusesNoDeathAndOnlySomeSilenceForAWhile` for its bounds. `MemoryTest` is unchanged.
 
-**Cost.** In those 5 s, a leader that is paused or cut off is replaced up to 1 s later, which is past P41's second. The voters have one more message.
+**Cost.** In those 5 s, a leader that is paused or cut off is replaced up to 1 s later, which is past P41's second: the tester saw writers wait 1.4 to 2.5 s on a busy machine. A huge row of a view does the same to its store, whose other views fell 1.4 and 2.2 s behind. The voters have one more message.
 
 **Still open, narrowed** (`huge-row-unseats-its-primary`). A primary can't announce a row before it has computed or read it, and that alone can cost one election, as in the table. The statement then runs on the next.

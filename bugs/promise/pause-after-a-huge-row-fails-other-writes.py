@@ -1,11 +1,11 @@
 """After one huge row, a paused primary makes the small writes of other tables fail.
 
-Promise: P41, as docs/faults.md relaxes it: "a silent leader is waited for up to 2 s longer". That speaks of time only.
+Promise: docs/faults.md: after a huge row a silent leader is waited for longer, which may cost only time.
 Steps: eight clients update small rows of a.t. Another updates a row of 16 MB in a.huge. The primary is then paused for 4 s.
 Expected: the small writes wait and go on to the next primary, as they do without the huge row.
 Got: each fails with 57P03, "contact with the primary was lost during the commit". No commit is lost or doubled.
-Cause: Burden.MOST (2 s, Burden.java:14), the failure timeout and the election together outlast a writer's lease of 1.81 s,
-so LeaderWriter.revokeLapsed takes back every commit in flight.
+Cause: Burden.MOST was 2 s. With the failure timeout and the election, that outlasted a writer's lease of 1.81 s,
+so LeaderWriter.revokeLapsed took back every commit in flight.
 Repeated: 3 of 3 pauses at d8c77d7c, and 3 of 4 in an earlier form. Control: each round is also run with a row of 10 bytes, with no error in 3 of 3.
 """
 
