@@ -12,10 +12,12 @@ Lumen at full size, steady, for 30 s after 30 s of warming up. Each commit took 
 | `6086a119` beside it | 15.3, 15.4, 15.7 | 80, 77, 75 | 180, 144, 146 |
 | `86fa356d`: also the later finds | 16.4, 15.9, 15.5 | 138, 77, 71 | 331, 224, 180 |
 | `6086a119` beside it | 16.1, 15.5, 15.1 | 136, 74, 71 | 267, 167, 195 |
-| `c253b8b1`: all but one refusal in SQL | 16.4, 15.9, 15.5 | 92, 75, 71 | 207, 208, 136 |
+| `c253b8b1`: also the finds after those | 16.4, 15.9, 15.5 | 92, 75, 71 | 207, 208, 136 |
 | `6086a119` beside it | 15.4, 15.1, 15.3 | 80, 74, 72 | 157, 154, 135 |
+| `8c1eade8`: also the patience with huge rows and live leaders | 15.7, 16.0, 16.3 | 76, 74, 77 | 279, 160, 285 |
+| `6086a119` beside it | 15.4, 16.1, 15.6 | 73, 81, 73 | 160, 171, 197 |
 
-The medians of the cores are 3%, 2%, 6%, 2% and 4% above the release's. The third and the last are outside the spread of the runs beside them, and the gateways have the largest part of that. No answer was wrong. The five runs with a p99
+The medians of the cores are 3%, 2%, 6%, 2%, 4% and 3% above the release's. The third and the fifth are outside the spread of the runs beside them, and the gateways have the largest part of that. No answer was wrong. The five runs with a p99
 over 100 ms had a busy host, but the one with 96 ms did not, and is unexplained. What each fix costs in availability or formats is in its own `bug-` file.
 
 ## Through three failures
