@@ -13,6 +13,4 @@ Owners can keep the hold from being taken through their own tables anyway. They 
 **Test.** `HoldTest`, which failed without the fix. The script runs a real `pg_dump`.
 
 **Cost.** Any other role that dumps the database needs `pg_read_all_data`. A table's owner that is not the database's has a grant in the hold's schema, which `DROP OWNED` must remove before `DROP ROLE`.
-
-**Open** (`hold-keeps-a-former-owner-from-being-dropped`). A tester who had not written the fix ran into that cost: `DROP ROLE` gave 2BP01 after `REASSIGN OWNED`. `DROP OWNED` freed the role, and so did another `INSTALL HOLD`.
-No fix was attempted. Without the grant such an owner can't dump, and a grant to all lets any role lock the gate.
+[A later fix](bug-hold-keeps-a-former-owner-from-being-dropped.md) ended both costs on PostgreSQL 18.

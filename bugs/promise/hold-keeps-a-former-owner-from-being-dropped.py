@@ -3,7 +3,7 @@
 Promise: none in so many words, but the hold should not be in an application's way. It worked at 521853ec.
 Steps, with no fault: old_owner owns a published table. INSTALL HOLD. Then REASSIGN OWNED BY old_owner TO postgres, and DROP ROLE old_owner.
 Expected: the role is dropped. Got: 2BP01, for its privileges on the schema freshet_hold_<id> and its gate.
-Cause: Hold.DUMP_GRANTS grants to each table's owner by name, and a grant does not follow a change of owner.
+Cause: Hold.DUMP_GRANTS granted to each table's owner by name, and a grant does not follow a change of owner. Before PostgreSQL 18 it still must.
 Ways out, which the script prints: INSTALL HOLD again, or DROP OWNED BY as a superuser.
 Control: CONTROL=1 installs no hold, and passes.
 """

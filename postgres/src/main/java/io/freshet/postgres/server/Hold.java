@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * What makes a primary's commits wait between the two readings. A deferred trigger takes a weak lock on an empty table as
+ * What makes a primary's commits wait between the two readings. A deferred trigger takes a weak lock on a view of nothing as
  * each transaction commits, and the probe takes a strong one. Unlike an advisory lock, that needs a privilege, and the weak
  * locks touch no memory that sessions share. Setting a trigger off costs more than the lock, so only writes that come while a sequence is
  * armed do. It all lives in a schema of its own.
@@ -24,10 +24,13 @@ public record Hold(SourceDef source, long owner) {
      */
     public static final String LIMITS = "SET lock_timeout = '50ms'; SET idle_in_transaction_session_timeout = '100ms'";
 
-    /** An unlogged table is in no publication. The lock is not the strongest, which would be logged and stop a dump. */
+    /**
+     * A view is in no publication, and a dump needs no privilege on it. An earlier release's gate is a table, and stays one.
+     * The lock is not the strongest, which would be logged and stop a dump.
+     */
     private static final String GATE = """
             CREATE SCHEMA IF NOT EXISTS %1$s;
-            CREATE UNLOGGED TABLE IF NOT EXISTS %1$s.gate ();
+            DO $$ BEGIN IF to_regclass('%1$s.gate') IS NULL THEN CREATE VIEW %1$s.gate AS SELECT; END IF; END $$;
             CREATE OR REPLACE FUNCTION %1$s.take() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
             BEGIN LOCK TABLE %1$s.gate IN EXCLUSIVE MODE; RETURN true;
             EXCEPTION WHEN lock_not_available THEN RETURN false; END $$;
@@ -44,12 +47,16 @@ public record Hold(SourceDef source, long owner) {
 
     /**
      * What {@code pg_dump} needs. Whoever can name the gate can keep the hold from being taken, since merely preparing a
-     * statement locks it. So these go only to owners, who can do that through their tables anyway.
+     * statement locks it. So these go only to owners, who can do that through their tables anyway. A grant by name keeps
+     * its role from being dropped, so it is given only where a dump names something in the schema: a gate that is a table,
+     * or before version 18 the sequence.
      */
     private static final String DUMP_GRANTS = """
             SELECT format('GRANT USAGE ON SCHEMA %1$s TO %%1$s; GRANT SELECT ON %1$s.gate TO %%1$s', role)
             FROM (SELECT 'pg_database_owner' UNION SELECT relowner::regrole::text FROM pg_class
-                  WHERE oid = ANY (%2$s) AND NOT pg_has_role(relowner, 'pg_database_owner', 'USAGE')) owners(role)""";
+                  WHERE oid = ANY (%2$s) AND NOT pg_has_role(relowner, 'pg_database_owner', 'USAGE')
+                    AND (current_setting('server_version_num')::int < 180000
+                         OR (SELECT relkind <> 'v' FROM pg_class WHERE oid = '%1$s.gate'::regclass))) owners(role)""";
 
     /** Default privileges may have given these away, and an earlier release did. */
     private static final String REVOCATIONS = """

@@ -1,9 +1,12 @@
 package io.freshet.postgres.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.testkit.PostgresPrograms;
 import io.freshet.testkit.PostgresServer;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +14,15 @@ import org.junit.jupiter.api.Test;
 
 class HoldTest {
     @Test
-    void ownersCanAddPartitionsAndDumpAndNobodyElseCanReachTheGate() throws Exception {
-        SourceDef.Server server = new SourceDef.Server("", 0, "", "hold_source", "", Map.of());
-        Hold hold = new Hold(new SourceDef(1, "s", List.of(server), "p", 0, 0), 1);
+    void ownersCanAddPartitionsAndDumpAnEarlierReleasesGateAndNobodyElseCanReachIt() throws Exception {
+        Hold hold = holdFor("hold_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
             session.execute("""
                     CREATE ROLE hold_source; CREATE ROLE hold_database; CREATE ROLE "hold Table"; CREATE ROLE hold_other;
                     ALTER DATABASE %s OWNER TO hold_database; GRANT CREATE ON SCHEMA public TO PUBLIC;
                     CREATE TABLE sales (day int PRIMARY KEY) PARTITION BY LIST (day); ALTER TABLE sales OWNER TO "hold Table";
                     CREATE PUBLICATION p FOR TABLE sales""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
+            session.execute("CREATE SCHEMA %1$s; CREATE UNLOGGED TABLE %1$s.gate ()".formatted(hold.schema()));
             hold.install(session, Publication.describe(session, "p").layout());
             String function = session.one("SELECT tgfoid::regproc FROM pg_trigger", row -> row.getString(1));
 
@@ -42,11 +45,54 @@ class HoldTest {
                         "DO $$ BEGIN LOCK " + hold.schema() + ".gate IN EXCLUSIVE MODE; END $$");
             }
             session.execute("SET ROLE hold_other");
-            assertDenied(
-                    session,
-                    "PREPARE locking AS SELECT FROM " + hold.schema() + ".gate FOR SHARE",
-                    "CREATE TRIGGER locking AFTER INSERT ON own EXECUTE FUNCTION " + function + "()");
+            assertGateIsOutOfReach(session, hold, function);
         }
+    }
+
+    @Test
+    void anOwnerDumpsWithoutReachingTheGateAndCanBeDropped() throws Exception {
+        Hold hold = holdFor("dumped_source");
+        PostgresServer postgres = PostgresServer.shared();
+        try (Session session = new Session(postgres.newDatabase(), _ -> {})) {
+            int version = session.one("SHOW server_version_num", row -> row.getInt(1));
+            assumeTrue(version >= 180000, "an older dump names the sequence");
+            session.execute("""
+                    CREATE ROLE dumped_source; CREATE ROLE dumped_owner; GRANT CREATE ON SCHEMA public TO PUBLIC;
+                    CREATE TABLE sales (day int PRIMARY KEY) PARTITION BY LIST (day); ALTER TABLE sales OWNER TO dumped_owner;
+                    CREATE PUBLICATION p FOR TABLE sales""");
+            Layout layout = Publication.describe(session, "p").layout();
+            hold.install(session, layout);
+            hold.install(session, layout);
+            String function = session.one("SELECT tgfoid::regproc FROM pg_trigger", row -> row.getString(1));
+
+            session.execute("""
+                    SELECT %s; SET ROLE dumped_owner; CREATE TABLE own ();
+                    CREATE TABLE first PARTITION OF sales FOR VALUES IN (1); INSERT INTO sales VALUES (1)""".formatted(hold.arm(true)));
+            Process dump = new ProcessBuilder(
+                            PostgresPrograms.find("pg_dump").toString(),
+                            "--role=dumped_owner",
+                            postgres.url(session.one("SELECT current_database()", row -> row.getString(1))))
+                    .redirectErrorStream(true)
+                    .start();
+            String output = new String(dump.getInputStream().readAllBytes(), UTF_8);
+            assertThat(dump.waitFor()).as(output).isZero();
+
+            session.execute(
+                    "BEGIN; RESET ROLE; REASSIGN OWNED BY dumped_owner TO postgres; DROP ROLE dumped_owner; ROLLBACK");
+            assertGateIsOutOfReach(session, hold, function);
+        }
+    }
+
+    private static Hold holdFor(String role) {
+        SourceDef.Server server = new SourceDef.Server("", 0, "", role, "", Map.of());
+        return new Hold(new SourceDef(1, "s", List.of(server), "p", 0, 0), 1);
+    }
+
+    private static void assertGateIsOutOfReach(Session session, Hold hold, String function) {
+        assertDenied(
+                session,
+                "PREPARE locking AS SELECT FROM " + hold.schema() + ".gate FOR SHARE",
+                "CREATE TRIGGER locking AFTER INSERT ON own EXECUTE FUNCTION " + function + "()");
     }
 
     private static void assertDenied(Session session, String... statements) {
