@@ -91,6 +91,29 @@ class PostgresEvidenceTest {
         }
     }
 
+    @Test
+    void aCopyWaitsForAnOpenMigrationWithoutASender() throws SQLException {
+        String exporting = "SELECT 1 FROM pg_replication_slots WHERE temporary AND database = 'migrating'";
+        try (Following source = Following.prepare(
+                        "migrating", Following.shared(2), TABLE, "CREATE TABLE m (id int PRIMARY KEY)");
+                Connection migration = source.connect(source.primary)) {
+            run(source.servers.createSourceOnPrimary("migrating"));
+            source.createView("migrating_v", ALL);
+            source.assertSame("migrating_v", ALL);
+            source.primary.await("NOT EXISTS (" + exporting + ")");
+
+            Following.rows(migration, "BEGIN", "ALTER TABLE m ADD n int");
+            source.write("CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
+            for (int round = 0; round < 5; round++) {
+                source.write("UPDATE t SET n = n + 1");
+                source.assertSame("migrating_v", ALL);
+                assertThat(source.query(source.primary, exporting)).isEmpty();
+            }
+            Following.rows(migration, "COMMIT");
+            source.assertSame("migrating.later", "TABLE later");
+        }
+    }
+
     /** The DDL comes between a catalog and the first snapshot, as after a restore. */
     @Test
     void noTwoTablesOrColumnsGetOneIdentity() {

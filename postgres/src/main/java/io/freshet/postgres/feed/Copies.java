@@ -6,6 +6,7 @@ import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.runtime.disk.Disk;
@@ -53,6 +54,7 @@ final class Copies implements AutoCloseable {
 
     private final Workbench bench;
     private final SourceDef.Server server;
+    private final CatalogWatch watch;
     private final Semaphore slotTurn = new Semaphore(1);
     private final Map<Long, Followed> tables = new LinkedHashMap<>();
     private final Map<Long, Backlog> backlogs = new ConcurrentHashMap<>();
@@ -64,9 +66,10 @@ final class Copies implements AutoCloseable {
     /** Those whose tables were found to be as described after they had been locked. */
     private final Set<CopyJob> verified = new HashSet<>();
 
-    Copies(Workbench bench, SourceDef.Server server) {
+    Copies(Workbench bench, SourceDef.Server server, CatalogWatch watch) {
         this.bench = bench;
         this.server = server;
+        this.watch = watch;
         Disk disk = bench.env().disk();
         for (String folder : List.of(BlockFile.FOLDER, EARLIER_SPOOLS)) {
             disk.list(folder).forEach(left -> disk.delete(folder + "/" + left));
@@ -144,7 +147,13 @@ final class Copies implements AutoCloseable {
         List<Followed> sound =
                 waiting.stream().filter(table -> !isTroublesome(table.id())).toList();
         if (!waiting.isEmpty() && jobs.size() < MOST_JOBS) {
-            jobs.add(new CopyJob(bench, server, sound.isEmpty() ? waiting.subList(0, 1) : sound, backlogs, slotTurn));
+            jobs.add(new CopyJob(
+                    bench,
+                    server,
+                    sound.isEmpty() ? waiting.subList(0, 1) : sound,
+                    watch.publication().relations(),
+                    backlogs,
+                    slotTurn));
         }
         return whole;
     }

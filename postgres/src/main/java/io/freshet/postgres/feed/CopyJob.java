@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class CopyJob implements AutoCloseable {
     private final Workbench bench;
     private final SourceDef.Server server;
     private final Sessions sessions;
+    private final Set<Long> published;
     private final Map<Long, Backlog> backlogs;
     private final Semaphore slotTurn;
     private final Thread thread;
@@ -49,6 +51,7 @@ final class CopyJob implements AutoCloseable {
     /**
      * Starts. The tables' changes must already be going to their backlogs.
      *
+     * @param published all the publication's relations
      * @param backlogs a table that leaves these is no longer wanted
      * @param slotTurn lets one job at a time have a temporary slot
      */
@@ -56,12 +59,14 @@ final class CopyJob implements AutoCloseable {
             Workbench bench,
             SourceDef.Server server,
             List<Followed> offered,
+            Set<Long> published,
             Map<Long, Backlog> backlogs,
             Semaphore slotTurn) {
         this.bench = bench;
         this.server = server;
         this.sessions = bench.newSessions();
         this.tables = offered;
+        this.published = published;
         this.backlogs = backlogs;
         this.slotTurn = slotTurn;
         this.thread = Thread.ofPlatform()
@@ -144,6 +149,8 @@ final class CopyJob implements AutoCloseable {
         TableCopier prepared;
         try (Session sizing = sessions.open(server, Duration.ZERO)) {
             tables = choose(TableCopier.pagesOf(tables, sizing));
+            // The slot would wait for it too, but on a WAL sender, and the stream needs a spare one for that long.
+            new PendingDdl(sessions, server, sizing).outlast(published);
         }
         slotTurn.acquire();
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO)) {

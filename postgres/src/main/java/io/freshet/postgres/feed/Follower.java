@@ -59,7 +59,7 @@ final class Follower {
             LOG.info("Taking a snapshot of source {} from {}, because {}", source.name(), server, reason);
             new Snapshot(bench, sessions, server, continuity).take(control, watch, kin);
         }
-        try (Copies copies = new Copies(bench, server)) {
+        try (Copies copies = new Copies(bench, server, watch)) {
             TableKeeper keeper = new TableKeeper(
                     bench, control, copies, continuity, new Truncations(sessions, server, control, bench.slot()));
             Standing log = bench.log().standing();

@@ -6,6 +6,7 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 record PendingDdl(Sessions sessions, SourceDef.Server server, Session control) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(2);
+    private static final Duration SLOW_POLL = Duration.ofMillis(50);
 
     @SuppressWarnings("InlineFormatString") // Long queries read better with names.
     private static final String ALTERING = """
@@ -41,14 +43,27 @@ record PendingDdl(Sessions sessions, SourceDef.Server server, Session control) {
             committed = new WalFiles(reading, reading.timeline().number()).committed(altering, after, upto);
         } catch (SQLException e) {
             // Without the log there is no telling, so they are all waited for.
-            committed = altering.stream().map(WalFiles.Transaction::xid).collect(Collectors.toSet());
+            committed = xidsOf(altering);
         } finally {
             reading.abort();
         }
-        while (!committed.isEmpty()
-                && altering(relations).stream().map(WalFiles.Transaction::xid).anyMatch(committed::contains)) {
-            Thread.sleep(POLL);
+        awaitEnd(relations, committed, POLL);
+    }
+
+    /** Returns once the DDL that is now under way on these relations has ended, either way. */
+    void outlast(Set<Long> relations) throws SQLException, InterruptedException {
+        awaitEnd(relations, xidsOf(altering(relations)), SLOW_POLL);
+    }
+
+    private void awaitEnd(Set<Long> relations, Set<Integer> xids, Duration poll)
+            throws SQLException, InterruptedException {
+        while (!xids.isEmpty() && !Collections.disjoint(xidsOf(altering(relations)), xids)) {
+            Thread.sleep(poll);
         }
+    }
+
+    private static Set<Integer> xidsOf(List<WalFiles.Transaction> transactions) {
+        return transactions.stream().map(WalFiles.Transaction::xid).collect(Collectors.toSet());
     }
 
     private List<WalFiles.Transaction> altering(Set<Long> relations) throws SQLException {
