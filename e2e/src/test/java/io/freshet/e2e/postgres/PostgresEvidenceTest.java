@@ -114,6 +114,24 @@ class PostgresEvidenceTest {
         }
     }
 
+    @Test
+    void aSourceGoesOnOnceItsRoleMayNotAskForTheSystemsIdentifier() {
+        try (Following source = Following.start("unnamed", Following.shared(2), TABLE)) {
+            source.createView("unnamed_v", ALL);
+            source.assertSame("unnamed_v", ALL);
+            source.write(
+                    "REVOKE EXECUTE ON FUNCTION pg_control_system() FROM PUBLIC",
+                    "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE datname = 'unnamed' AND usename = 'freshet'",
+                    "INSERT INTO t VALUES (2, 2)");
+            source.assertSame("unnamed_v", ALL);
+
+            assertThatThrownBy(() ->
+                            run(source.servers.createSource("unnamed").replace("SOURCE unnamed", "SOURCE refused")))
+                    .hasMessageStartingWith("55000")
+                    .hasMessageContaining("run GRANT EXECUTE ON FUNCTION pg_control_system() TO freshet");
+        }
+    }
+
     /** The DDL comes between a catalog and the first snapshot, as after a restore. */
     @Test
     void noTwoTablesOrColumnsGetOneIdentity() {

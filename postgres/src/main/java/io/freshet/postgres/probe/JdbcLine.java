@@ -11,6 +11,7 @@ import io.freshet.postgres.server.WalPages;
 import io.freshet.runtime.Env;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -48,7 +49,7 @@ final class JdbcLine implements Line {
                 .name(env.self().name() + "/probe-" + source.name())
                 .start(() -> {
                     try (Session session = sessions.open(server, TIMEOUT)) {
-                        Timeline timeline = prepare(session);
+                        Timeline timeline = prepare(session, server);
                         answer(() -> onOpen.accept(timeline));
                         while (true) {
                             requests.take().run(session);
@@ -131,12 +132,27 @@ final class JdbcLine implements Line {
         sessions.close();
     }
 
-    private Timeline prepare(Session session) throws SQLException {
+    private Timeline prepare(Session session, SourceDef.Server server) throws SQLException {
         session.execute(Hold.LIMITS);
         pages = WalPages.of(session);
+        long system = systemOf(session, server);
         return session.one(
-                "SELECT system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8) FROM pg_control_system()",
-                row -> new Timeline(row.getLong(1), Integer.parseInt(row.getString(2), 16)));
+                "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)",
+                row -> new Timeline(system, Integer.parseInt(row.getString(1), 16)));
+    }
+
+    /** If SQL won't tell, a WAL sender does. It must be of the same run of the same server. */
+    private long systemOf(Session session, SourceDef.Server server) throws SQLException {
+        OptionalLong told = session.systemId();
+        if (told.isPresent()) {
+            return told.getAsLong();
+        }
+        try (Session sender = sessions.openForReplication(server, TIMEOUT)) {
+            if (sender.startedAt() != session.startedAt()) {
+                throw new SQLException("its address has led to two servers");
+            }
+            return sender.timeline().systemId();
+        }
     }
 
     private First read(Session session) throws SQLException {

@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,13 +183,14 @@ record CatalogRows(Session session) {
         return found.getFirst();
     }
 
-    /** See {@link Layout.Birth#database}. Every role may ask, unless that has been revoked. */
+    /** See {@link Layout.Birth#database}. */
     @Nullable
     String database() throws SQLException {
-        return session.one("SELECT has_function_privilege('pg_control_system()', 'EXECUTE')", row -> row.getBoolean(1))
-                ? session.one(
-                        "SELECT system_identifier || ' ' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
-                        row -> String.valueOf(row.getString(1)))
+        OptionalLong system = session.systemId();
+        return system.isPresent()
+                ? system.getAsLong() + " "
+                        + session.one(
+                                "SELECT oid FROM pg_database WHERE datname = current_database()", row -> row.getLong(1))
                 : null;
     }
 

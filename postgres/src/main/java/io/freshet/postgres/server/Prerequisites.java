@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,7 @@ public final class Prerequisites {
                    (SELECT rolreplication OR rolsuper FROM pg_roles WHERE rolname = current_user) AS replicates,
                    (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message') AS flushes,
                    (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_log_standby_snapshot') AS hurries,
-                   quote_ident(current_user) AS role, current_database() AS database,
-                   (SELECT system_identifier FROM pg_control_system()) AS system""";
+                   quote_ident(current_user) AS role, current_database() AS database""";
 
     private final Sessions sessions;
     private final SourceDef source;
@@ -67,7 +67,8 @@ public final class Prerequisites {
             boolean isPrimary = i == 0;
             String label = (isPrimary ? "the primary " : "the standby ") + server;
             try (Session session = sessions.open(server, TIMEOUT)) {
-                if (session.one(FACTS, facts -> judge(label, isPrimary, facts)) && isPrimary) {
+                OptionalLong system = session.systemId();
+                if (session.one(FACTS, facts -> judge(label, isPrimary, system, facts)) && isPrimary) {
                     publication = describe(session);
                     position = session.position();
                 }
@@ -87,10 +88,10 @@ public final class Prerequisites {
     }
 
     /** Returns false if the server is too old to be asked more. */
-    private boolean judge(String label, boolean isPrimary, ResultSet facts) throws SQLException {
+    private boolean judge(String label, boolean isPrimary, OptionalLong system, ResultSet facts) throws SQLException {
         String role = facts.getString("role");
         boolean alone = source.servers().size() == 1;
-        databases.add(facts.getString("system") + " " + facts.getString("database"));
+        databases.add(system + " " + facts.getString("database"));
         require(
                 facts.getInt("version") >= OLDEST_VERSION,
                 label + " runs PostgreSQL " + facts.getInt("version") + ": upgrade it to " + OLDEST_VERSION
@@ -103,6 +104,7 @@ public final class Prerequisites {
         require(
                 facts.getBoolean("flushes"),
                 "run GRANT EXECUTE ON FUNCTION pg_logical_emit_message TO " + role + ", for each of its forms");
+        require(system.isPresent(), "run GRANT EXECUTE ON FUNCTION pg_control_system() TO " + role);
         int senders = isPrimary && !alone ? 1 : SENDERS;
         require(
                 !isNew || facts.getInt("senders") >= senders,

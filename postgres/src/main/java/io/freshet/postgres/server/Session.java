@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
@@ -90,6 +91,13 @@ public final class Session implements AutoCloseable {
 
     public <T> T one(String sql, RowReader<T> reader) throws SQLException {
         return all(sql, reader).getFirst();
+    }
+
+    /** The cluster's identifier, as SQL tells it. Every role may ask, unless that has been revoked. */
+    public OptionalLong systemId() throws SQLException {
+        return one("SELECT has_function_privilege('pg_control_system()', 'EXECUTE')", row -> row.getBoolean(1))
+                ? OptionalLong.of(one("SELECT system_identifier FROM pg_control_system()", row -> row.getLong(1)))
+                : OptionalLong.empty();
     }
 
     /** Asks a session that was opened for replication which timeline its server is writing or replaying. */
