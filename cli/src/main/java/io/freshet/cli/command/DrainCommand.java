@@ -7,7 +7,6 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -37,15 +36,6 @@ final class DrainCommand extends ClusterCommand {
                     .flatMap(node -> node.role() == Role.STORE ? config.groupOf(node).stream() : Stream.of(node.name()))
                     .distinct()
                     .toList();
-            // The controller gives a replica only a few seconds, so the others must be able to serve already.
-            steering.awaitReady(
-                    nodes.stream()
-                            .filter(node -> node.role() == Role.REPLICA)
-                            .flatMap(node -> config.groupOf(node).stream())
-                            .filter(name -> config.isActive(name) && !leaving.contains(name))
-                            .distinct()
-                            .toList(),
-                    Map.of());
             steering.drain(leaving);
         }
         out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());

@@ -92,6 +92,7 @@ public final class Steering implements AutoCloseable {
     /** Returns when these nodes, and any that were draining already, have left, and no view is moving. */
     public void drain(List<String> names) throws IOException {
         if (!names.isEmpty()) {
+            awaitStandIns(names);
             progress.accept("Draining: " + describe(names));
             commit(Membership.Change.draining(names));
         }
@@ -181,6 +182,39 @@ public final class Steering implements AutoCloseable {
     @Override
     public void close() {
         admin.close();
+    }
+
+    /**
+     * A replica leaves after a few seconds, and its kept log with it. So those that stay must have got as far already.
+     * Being ready doesn't show that, since one that is cut off stays ready.
+     */
+    private void awaitStandIns(List<String> leaving) {
+        ClusterConfig config = admin.config();
+        for (NodeSpec replica : config.active(Role.REPLICA)) {
+            if (leaving.contains(replica.name())) {
+                long reached = replayed(List.of(replica.name())).getOrDefault(replica.name(), 0L);
+                List<String> behind = new ArrayList<>(config.groupOf(replica));
+                behind.removeIf(name -> !config.isActive(name) || leaving.contains(name));
+                await(() -> {
+                    Map<String, Long> now = replayed(behind);
+                    behind.removeIf(name -> now.getOrDefault(name, -1L) >= reached);
+                    return behind.isEmpty()
+                            ? Optional.empty()
+                            : Optional.of(describe(behind) + " to catch up with " + replica.name());
+                });
+            }
+        }
+    }
+
+    /** The positions of those of these replicas that answer, and are ready. */
+    private Map<String, Long> replayed(List<String> replicas) {
+        Map<String, Long> positions = new HashMap<>();
+        admin.reports(replicas).forEach((name, report) -> {
+            if (report.status().ready()) {
+                positions.put(name, report.status().position());
+            }
+        });
+        return positions;
     }
 
     private void restart(List<String> names) throws IOException {

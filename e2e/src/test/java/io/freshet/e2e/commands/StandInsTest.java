@@ -1,0 +1,57 @@
+package io.freshet.e2e.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+/** The only replica that has a source's latest commits stays until another has them. */
+class StandInsTest {
+    /** Twice as long as a replica takes to leave. */
+    private static final int WATCHED_SECONDS = 10;
+
+    @Test
+    void drainWaitsForAReplicaThatIsCutOff() {
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.freshet("fault", "isolate", "a-r2").succeeded();
+            assertLeavesOnlyAfter(
+                    cluster, "a-r1", () -> cluster.freshet("fault", "heal").succeeded(), "drain", "a-r1");
+        }
+    }
+
+    @Test
+    void applyWaitsForAReplicaThatIsDown() {
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.kill("a-r1");
+            assertLeavesOnlyAfter(
+                    cluster, "a-r2", () -> cluster.freshet("start", "a-r1").succeeded(), "apply", "--replicas", 1);
+        }
+    }
+
+    private static void assertLeavesOnlyAfter(TestCluster cluster, String leaving, Runnable mend, Object... command) {
+        assertThat(cluster.psql(
+                                "CREATE TABLE a.t (id int PRIMARY KEY)",
+                                "INSERT INTO a.t VALUES (1)",
+                                "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t",
+                                "TABLE v")
+                        .succeeded())
+                .isEqualTo("1");
+
+        CompletableFuture<Program.Result> shrinking = CompletableFuture.supplyAsync(() -> cluster.freshet(command));
+        assertThatExceptionOfType(TimeoutException.class)
+                .isThrownBy(() -> shrinking.get(WATCHED_SECONDS, TimeUnit.SECONDS));
+        assertThat(cluster.status(leaving).path("draining").asBoolean()).isFalse();
+
+        mend.run();
+        assertThat(shrinking.join().succeeded()).contains("Draining: " + leaving);
+        assertThat(cluster.psql("SELECT count(*) FROM freshet.changes('a', 0, 1)")
+                        .succeeded())
+                .isEqualTo("1");
+    }
+}
