@@ -17,14 +17,12 @@ import io.freshet.gateway.rows.ComputedRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +89,10 @@ final class InputReader {
 
     /** @param enough how many rows of any one input will do */
     CompletableFuture<List<Answer>> open(long enough) {
+        return read(enough).thenCompose(this::requireOneState);
+    }
+
+    private CompletableFuture<List<Answer>> read(long enough) {
         CompletableFuture<Done> reached =
                 primary == null ? Futures.done() : cluster.reach(job, primary, scope.minFrontier());
         return reached.thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
@@ -113,7 +115,8 @@ final class InputReader {
                     ? List.of()
                     : tables.stream().filter(fromPrimary::containsKey).toList();
             beside.forEach(table -> sources.add(table.source()));
-            PrimaryAtMoment agreement = new PrimaryAtMoment(cluster, job, scope, bindings, beside);
+            PrimaryAtMoment agreement = new PrimaryAtMoment(
+                    cluster, job, scope, beside.stream().map(this::readOf).toList());
             Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
             CompletableFuture<List<Answer>> opened = snapshot.read(
                     job,
@@ -124,10 +127,53 @@ final class InputReader {
                         requireCopied(at.moment());
                         tables.stream()
                                 .filter(table -> !isOneView || !fromPrimary.containsKey(table))
-                                .forEach(table -> requireSameNames(table, at.before()));
-                        return agreement.check(at.moment()).thenCompose(_ -> openAll(fromPrimary, at));
+                                .forEach(table -> at.requireSameNames(table, cluster.catalog()));
+                        return agreement
+                                .check(at.moment())
+                                .thenCompose(_ -> openAll(fromPrimary, at))
+                                .thenApply(answers -> {
+                                    noteReplicaReads(at.moment());
+                                    return answers;
+                                });
                     }));
             return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
+        });
+    }
+
+    private TableRead readOf(Input.Table table) {
+        return new TableRead(table, bindings);
+    }
+
+    /** Only the moment that has been answered at counts, and not one that was given up for a later one. */
+    private void noteReplicaReads(Moment moment) {
+        for (Input.Table table : tables) {
+            ReplicaReads earlier = isReadAtPrimary(table) ? null : scope.replicaReads();
+            if (earlier != null && cluster.catalog().followed(table.source()).isEmpty()) {
+                earlier.add(readOf(table), moment.frontier().position(table.source()));
+            }
+        }
+    }
+
+    /** Holds the answers back until they are known to agree with the transaction's earlier ones from the same sources. */
+    private CompletableFuture<List<Answer>> requireOneState(List<Answer> answers) {
+        MixedReads mixed = tables.isEmpty() ? null : scope.mixedReads();
+        Snapshot snapshot = scope.snapshot();
+        if (mixed == null || snapshot == null) {
+            return CompletableFuture.completedFuture(answers);
+        }
+        // Of the source that it writes to, the primary has checked every answer, and gives all the later ones.
+        List<Input.Table> unwritten =
+                tables.stream().filter(table -> !scope.writesTo(table.source())).toList();
+        unwritten.stream().filter(this::isReadAtPrimary).map(this::readOf).forEach(mixed::addAtPrimary);
+        CompletableFuture<Done> checked = Futures.done();
+        for (String source :
+                unwritten.stream().map(Input.Table::source).distinct().toList()) {
+            checked = checked.thenCompose(_ -> mixed.check(job, scope, source, snapshot.pinned()));
+        }
+        return checked.thenApply(_ -> answers).whenComplete((_, failure) -> {
+            if (failure != null) {
+                answers.forEach(answer -> answer.rows().close());
+            }
         });
     }
 
@@ -147,32 +193,6 @@ final class InputReader {
                         "table " + table.qualifiedName() + " was being copied at this transaction's moment");
             }
         }
-    }
-
-    /**
-     * A table or column that has taken its name since the moment would be read from before it had its rows. A column that
-     * is merely new has its default there. A table that no catalog has yet is this transaction's own.
-     */
-    private void requireSameNames(Input.Table input, Catalog before) {
-        TableDef now = cluster.catalog().table(input.scan().table().id()).orElse(null);
-        if (now == null) {
-            return;
-        }
-        TableDef then = before.table(now.source(), now.name()).orElse(null);
-        if (then == null || then.id() != now.id() || hasTakenNames(now, input.columns(), then)) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "table " + now.qualifiedName() + " was made or altered after this transaction's moment");
-        }
-    }
-
-    private static boolean hasTakenNames(TableDef now, int[] places, TableDef then) {
-        Map<String, Integer> placeOf = new HashMap<>();
-        then.visiblePlaces()
-                .forEach(place -> placeOf.put(then.columns().get(place).name(), place));
-        return Arrays.stream(places)
-                .filter(place -> place < now.columns().size() && !now.dropped().contains(place))
-                .anyMatch(place -> placeOf.getOrDefault(now.columns().get(place).name(), place) != place);
     }
 
     private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {
@@ -247,12 +267,7 @@ final class InputReader {
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {
-        ReplicaScan scan = new ReplicaScan(input, bindings, moment.frontier().position(input.source()));
-        ReplicaReads earlier = scope.replicaReads();
-        if (earlier != null && cluster.catalog().followed(input.source()).isEmpty()) {
-            earlier.add(scan);
-        }
-        return scan.open(cluster);
+        return readOf(input).at(moment.frontier().position(input.source())).open(cluster);
     }
 
     private RowSource compute(Input.Values input) {

@@ -4,7 +4,6 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -28,18 +27,16 @@ final class PrimaryAtMoment {
     private final Cluster cluster;
     private final Job job;
     private final ReadScope scope;
-    private final Bindings bindings;
-    private final List<Input.Table> tables;
+    private final List<TableRead> reads;
     private int misses;
     private boolean isRefused;
 
-    /** @param tables those that were read at the primary, all of one source */
-    PrimaryAtMoment(Cluster cluster, Job job, ReadScope scope, Bindings bindings, List<Input.Table> tables) {
+    /** @param reads those that were answered at the primary, all of one source */
+    PrimaryAtMoment(Cluster cluster, Job job, ReadScope scope, List<TableRead> reads) {
         this.cluster = cluster;
         this.job = job;
         this.scope = scope;
-        this.bindings = bindings;
-        this.tables = tables;
+        this.reads = reads;
     }
 
     /** Whether a later moment may do, after a conflict. */
@@ -49,30 +46,31 @@ final class PrimaryAtMoment {
 
     /** Fails with 40001 unless the reads held at the moment, which must have been taken by now. */
     CompletableFuture<Done> check(Moment moment) {
-        if (tables.isEmpty()) {
+        if (reads.isEmpty()) {
             return Futures.done();
         }
-        TableDef table = tables.getFirst().scan().table();
+        TableDef table = reads.getFirst().table();
         long position = moment.frontier().position(table.source());
-        return vouch(table)
+        return vouch(reads.getFirst())
                 .thenCompose(_ -> cluster.summary(job, table.source()))
                 .thenCompose(summary -> {
                     SourceProbe.Summary now = summary.orElseThrow(() -> miss(table));
-                    Iterator<Input.Table> left = tables.stream()
+                    Iterator<TableRead> left = reads.stream()
                             .filter(each -> now.mayHaveChangedAfter(
-                                    position, each.scan().table().id()))
+                                    position, each.table().id()))
                             .iterator();
                     return Futures.repeat(() -> left.hasNext()
-                            ? Futures.againAfter(
-                                    requireUntouched(new ReplicaScan(left.next(), bindings, position), now.head()))
+                            ? Futures.againAfter(requireUntouched(left.next().at(position), now.head()))
                             : Futures.stop());
                 });
     }
 
     /** Any request fails if an earlier answer of the transaction would now be different. */
-    private CompletableFuture<?> vouch(TableDef table) {
+    private CompletableFuture<?> vouch(TableRead like) {
+        TableDef table = like.table();
         Operation.Scan nothing = new Operation.Scan(table, Exprs.FALSE, List.of(), 0);
-        Operation read = new Operation.Read(nothing, Constants.encode(bindings), bindings.nowMicros());
+        Operation read = new Operation.Read(
+                nothing, Constants.encode(like.bindings()), like.bindings().nowMicros());
         isRefused = true;
         return scope.read(job, table.source(), List.of(read)).thenRun(() -> isRefused = false);
     }

@@ -17,9 +17,14 @@ public interface ReadScope {
     @Nullable
     Snapshot snapshot();
 
-    /** Where to note a read of a table at a replica, or null if no write to its source can follow. */
+    /** Where to note a read of a table at a replica, or null if its primary will never have to vouch for it. */
     @Nullable
     ReplicaReads replicaReads();
+
+    /** Where to note a read of a table at a primary, or null if it need not agree with those at replicas. */
+    default @Nullable MixedReads mixedReads() {
+        return null;
+    }
 
     /** Whether the transaction can write. If not, it reads tables at its snapshot too. */
     boolean writable();

@@ -11,10 +11,12 @@ import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,10 +26,11 @@ import java.util.function.Function;
  * each of those reads is repeated at the primary, which from then on watches it like any other. It must give the same rows.
  */
 public final class ReplicaReads implements AutoCloseable {
-    private static final int BYTES_PER_SCAN = 1024;
-
     private final Cluster cluster;
-    private final Set<ReplicaScan> scans = new LinkedHashSet<>();
+
+    /** By source, the reads that its primary doesn't watch yet. */
+    private final Map<String, Set<ReplicaScan>> unchecked = new HashMap<>();
+
     private final Claim memory = new Claim();
     private long bytes;
 
@@ -38,17 +41,27 @@ public final class ReplicaReads implements AutoCloseable {
         this.cluster = cluster;
     }
 
-    void add(ReplicaScan scan) {
+    void add(TableRead read, long position) {
+        ReplicaScan scan = read.at(position);
+        Set<ReplicaScan> scans = uncheckedOf(scan.input().source());
         if (scans.contains(scan)) {
             return;
         }
-        long wanted = bytes + BYTES_PER_SCAN + Constants.encode(scan.bindings()).length;
+        long wanted = bytes + read.byteSize();
         if (memory.tryResize(wanted)) {
             bytes = wanted;
             scans.add(scan);
         } else {
             forgotten.add(scan.input().source());
         }
+    }
+
+    boolean hasUnchecked(String source) {
+        return forgotten.contains(source) || !uncheckedOf(source).isEmpty();
+    }
+
+    private Set<ReplicaScan> uncheckedOf(String source) {
+        return unchecked.computeIfAbsent(source, _ -> new LinkedHashSet<>());
     }
 
     /**
@@ -61,10 +74,7 @@ public final class ReplicaReads implements AutoCloseable {
         if (forgotten.contains(source)) {
             throw conflict("the gateway had no room to remember what was read of source \"" + source + "\"");
         }
-        Iterator<ReplicaScan> left = scans.stream()
-                .filter(scan -> scan.input().source().equals(source))
-                .toList()
-                .iterator();
+        Iterator<ReplicaScan> left = List.copyOf(uncheckedOf(source)).iterator();
         return Futures.repeat(() -> {
             if (!left.hasNext()) {
                 return Futures.stop();
@@ -76,6 +86,7 @@ public final class ReplicaReads implements AutoCloseable {
                             throw conflict("table "
                                     + scan.input().scan().table().qualifiedName() + " has changed since it was read");
                         }
+                        uncheckedOf(source).remove(scan);
                         return true;
                     }));
         });

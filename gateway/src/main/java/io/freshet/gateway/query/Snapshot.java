@@ -10,9 +10,13 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Pin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
 import io.freshet.postgres.log.SourceStatus;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,7 +38,35 @@ public final class Snapshot implements AutoCloseable {
     private @Nullable Catalog atMoment;
 
     /** {@code before} is a catalog from before the moment was taken. */
-    record Pinned(Moment moment, Pin pin, Catalog before) {}
+    record Pinned(Moment moment, Pin pin, Catalog before) {
+        /**
+         * A table or column that has taken its name since the moment would be read from before it had its rows. A column that
+         * is merely new has its default there. A table that no catalog has yet is this transaction's own.
+         */
+        void requireSameNames(Input.Table input, Catalog current) {
+            TableDef now = current.table(input.scan().table().id()).orElse(null);
+            if (now == null) {
+                return;
+            }
+            TableDef then = before.table(now.source(), now.name()).orElse(null);
+            if (then == null || then.id() != now.id() || hasTakenNames(now, input.columns(), then)) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "table " + now.qualifiedName() + " was made or altered after this transaction's moment");
+            }
+        }
+
+        private static boolean hasTakenNames(TableDef now, int[] places, TableDef then) {
+            Map<String, Integer> placeOf = new HashMap<>();
+            then.visiblePlaces()
+                    .forEach(place -> placeOf.put(then.columns().get(place).name(), place));
+            return Arrays.stream(places)
+                    .filter(place ->
+                            place < now.columns().size() && !now.dropped().contains(place))
+                    .anyMatch(place ->
+                            placeOf.getOrDefault(now.columns().get(place).name(), place) != place);
+        }
+    }
 
     public Snapshot(Cluster cluster) {
         this.cluster = cluster;
@@ -79,6 +111,12 @@ public final class Snapshot implements AutoCloseable {
                         return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
                     });
         });
+    }
+
+    /** The moment, once it has been taken. */
+    @Nullable
+    Pinned pinned() {
+        return pinned;
     }
 
     /** The catalog with the definitions of views that count at the moment, once that has been taken. */

@@ -10,6 +10,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.MixedReads;
 import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
@@ -43,6 +44,7 @@ public final class SourceWork {
     private final Set<String> outdated = new TreeSet<>();
 
     private @Nullable ReplicaReads replicaReads;
+    private @Nullable MixedReads mixedReads;
 
     private final WriteQueue queue;
     private final Histories histories;
@@ -80,6 +82,9 @@ public final class SourceWork {
                             + "\", and can't write to \"" + source + "\"");
         }
         requireCurrent(source);
+        if (target != null && !source.equals(target)) {
+            mixedReads().addUnlisted(target);
+        }
         target = source;
         tied = true;
     }
@@ -157,6 +162,13 @@ public final class SourceWork {
             replicaReads = new ReplicaReads(cluster);
         }
         return replicaReads;
+    }
+
+    MixedReads mixedReads() {
+        if (mixedReads == null) {
+            mixedReads = new MixedReads(cluster, replicaReads(), this::checkReplicaReads);
+        }
+        return mixedReads;
     }
 
     /** Fails with 40001 unless what was read of a source at its replicas still holds. Nothing may be queued. */
@@ -276,6 +288,9 @@ public final class SourceWork {
         histories.close();
         if (replicaReads != null) {
             replicaReads.close();
+        }
+        if (mixedReads != null) {
+            mixedReads.close();
         }
     }
 

@@ -14,6 +14,7 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.TransactionIds.Standing;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.MixedReads;
 import io.freshet.gateway.query.ReadScope;
 import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.gateway.query.Snapshot;
@@ -250,8 +251,17 @@ public final class Transaction implements ReadScope {
 
     @Override
     public @Nullable ReplicaReads replicaReads() {
-        // A rollback to a savepoint can make it writable again.
-        return isSingleStatement() || (readOnly && savepoints.isEmpty()) ? null : sources.replicaReads();
+        return mayUsePrimaries() ? sources.replicaReads() : null;
+    }
+
+    @Override
+    public @Nullable MixedReads mixedReads() {
+        return isAboveReadCommitted() && mayUsePrimaries() ? sources.mixedReads() : null;
+    }
+
+    /** Whether another of its statements may run at a primary, or has. A rollback to a savepoint can make it writable again. */
+    private boolean mayUsePrimaries() {
+        return !isSingleStatement() && (!readOnly || !savepoints.isEmpty() || !sources.isUntouched());
     }
 
     @Override
@@ -284,7 +294,11 @@ public final class Transaction implements ReadScope {
     }
 
     private boolean isRepeatable() {
-        return readOnly || !isolation.startsWith("read ");
+        return readOnly || isAboveReadCommitted();
+    }
+
+    private boolean isAboveReadCommitted() {
+        return !isolation.startsWith("read ");
     }
 
     /** What brings back the modes that it has now. */

@@ -1,0 +1,143 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A block reads a table alone, which its primary answers, and in a join, which its replicas answer at the block's moment. */
+class MixedReadsSimulationTest {
+    private static final String ALONE = "SELECT v FROM a.kept WHERE id = ";
+    private static final String JOINED = "SELECT v FROM a.kept, b.one WHERE id = ";
+    private static final String BUMP = "UPDATE a.kept SET v = v + 1 WHERE id = ";
+    private static final String TAKE_MOMENT = "SELECT * FROM b.one, a.notes";
+
+    private final Scenario scenario = new Scenario(1);
+    private final SqlGateways gateways = new SqlGateways(scenario);
+    private final SqlClient block = SqlClient.patient(scenario.sim, gateways, "gateway-1");
+    private final SqlClient other = SqlClient.patient(scenario.sim, gateways, "gateway-2");
+
+    @BeforeEach
+    void begin() {
+        scenario.loaded = false;
+        succeed("CREATE TABLE a.kept (id int PRIMARY KEY, v int); INSERT INTO a.kept VALUES (1, 0), (2, 0)");
+        succeed("CREATE TABLE a.notes (n int PRIMARY KEY)");
+        succeed("CREATE TABLE b.one (k int PRIMARY KEY); INSERT INTO b.one VALUES (1)");
+        succeed("CREATE MATERIALIZED VIEW ones AS TABLE b.one");
+        succeed("TABLE ones");
+        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; SET TRANSACTION READ ONLY"})
+    void aJoinDoesNotShowAChangeOfWhatWasReadAlone(String then) {
+        succeed(ALONE + 1 + then);
+        change(BUMP + 1);
+        conflict(JOINED + 1);
+    }
+
+    @Test
+    void aReadAloneDoesNotShowAChangeSinceAJoin() {
+        succeed(JOINED + 1 + "; SAVEPOINT s");
+        change("UPDATE a.kept SET v = v + 1");
+        conflict(ALONE + 2);
+        succeed("ROLLBACK TO s");
+        conflict(ALONE + 1);
+    }
+
+    @Test
+    void aJoinDoesNotGoBackBehindAReadAlone() {
+        succeed(TAKE_MOMENT);
+        change(BUMP + 1);
+        assertThat(succeed(ALONE + 1)).isEqualTo("1");
+        conflict(JOINED + 1);
+    }
+
+    @Test
+    void aRowThatHasChangedBackIsNotShownInBetween() {
+        succeed(ALONE + 1);
+        change(BUMP + 1);
+        succeed("TABLE ones");
+        change("UPDATE a.kept SET v = 0");
+        conflict(JOINED + 1);
+    }
+
+    @Test
+    void aTableThatWasMadeAgainIsNotShownEmpty() {
+        succeed(JOINED + 1);
+        change("DROP TABLE a.kept; CREATE TABLE a.kept (id int PRIMARY KEY, v int)");
+        conflict(ALONE + 1);
+    }
+
+    @Test
+    void whatAnUndoneWriteWasToldCounts() {
+        succeed("SAVEPOINT s; " + BUMP + "1 RETURNING v; ROLLBACK TO s; INSERT INTO b.one VALUES (2)");
+        change(BUMP + 1);
+        conflict(JOINED + 1);
+    }
+
+    @Test
+    void readsThatAreTooManyToListCount() {
+        succeed(String.join(" UNION ALL ", Collections.nCopies(50, ALONE + 2))
+                .concat(";")
+                .repeat(90));
+        succeed(ALONE + 1);
+        change(BUMP + 1);
+        conflict(JOINED + 1);
+    }
+
+    @Test
+    void answersThatAllHeldAtTheMomentAreNoConflict() {
+        succeed(ALONE + 2);
+        succeed(JOINED + 1);
+        change(BUMP + 1);
+        assertThat(succeed(ALONE + 2)).isEqualTo("0");
+        assertThat(succeed(JOINED + 1)).isEqualTo("0");
+        succeed("INSERT INTO b.one VALUES (2); COMMIT");
+    }
+
+    @Test
+    void answersThatAllHoldStillAreNoConflict() {
+        succeed(JOINED + 1);
+        change(BUMP + 2);
+        assertThat(succeed(ALONE + 2)).isEqualTo("1");
+        assertThat(succeed(JOINED + 1)).isEqualTo("0");
+        succeed(BUMP + "1; COMMIT");
+    }
+
+    @Test
+    void aReadThatThePrimaryHasCheckedStillGuardsAWrite() {
+        succeed(JOINED + 1);
+        change(BUMP + 2);
+        succeed("SAVEPOINT s; " + ALONE + "2; ROLLBACK TO s");
+        change(BUMP + 1);
+        conflict("INSERT INTO a.notes VALUES (1); COMMIT");
+    }
+
+    @Test
+    void aPlainBlockSeesTheLatest() {
+        succeed("ROLLBACK; BEGIN; " + JOINED + 1);
+        change(BUMP + 1);
+        assertThat(succeed(ALONE + 1)).isEqualTo("1");
+        change(BUMP + 1);
+        assertThat(succeed(JOINED + 1)).isEqualTo("2");
+    }
+
+    private void change(String sql) {
+        assertThat(other.run(sql).state()).isNull();
+    }
+
+    private void conflict(String sql) {
+        SqlClient.Answer answer = block.run(sql);
+        assertThat(answer.state()).as("%s gave %s", sql, answer).isEqualTo("40001");
+    }
+
+    private String succeed(String sql) {
+        SqlClient.Answer answer = block.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+}
