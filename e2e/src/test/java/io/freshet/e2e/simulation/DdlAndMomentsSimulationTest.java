@@ -12,6 +12,7 @@ class DdlAndMomentsSimulationTest {
     private static final String MAKE =
             "CREATE TABLE a.loaded (id int PRIMARY KEY, v int); INSERT INTO a.loaded VALUES (1, 5)";
     private static final String SUM = "SELECT sum(v) FROM a.loaded";
+    private static final String PRICE = "MATERIALIZED VIEW price AS SELECT sum(v) * %d AS amount FROM a.loaded";
 
     private final Scenario scenario = new Scenario(1);
     private final SqlGateways gateways = new SqlGateways(scenario);
@@ -55,6 +56,40 @@ class DdlAndMomentsSimulationTest {
         reader.run("ROLLBACK; BEGIN READ ONLY; " + SUM);
         load("ALTER TABLE a.loaded ADD COLUMN w int DEFAULT 2");
         assertThat(reader.run("SELECT sum(v + w) FROM a.loaded").value()).isEqualTo("7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(v) * %d FROM a.loaded", "5 * %d"})
+    void aViewThatWasMadeAgainIsAConflict(String query) {
+        String make = "CREATE MATERIALIZED VIEW price (amount) AS SELECT " + query;
+        load(make.formatted(1));
+        load("TABLE price");
+        assertThat(reader.run("BEGIN READ ONLY; TABLE price").value()).isEqualTo("5");
+        load("DROP MATERIALIZED VIEW price; " + make.formatted(2));
+        load("TABLE price");
+        assertThat(reader.run("TABLE price").state()).isEqualTo("40001");
+        assertThat(reader.run("ROLLBACK; BEGIN READ ONLY; TABLE price").value()).isEqualTo("10");
+    }
+
+    @Test
+    void aNewViewDoesNotShowALaterDefinitionOfItsInput() {
+        load("CREATE " + PRICE.formatted(1));
+        load("TABLE price");
+        assertThat(reader.run("BEGIN READ ONLY; TABLE price").value()).isEqualTo("5");
+        load("CREATE OR REPLACE " + PRICE.formatted(2));
+        load("CREATE MATERIALIZED VIEW echo AS TABLE price");
+        load("TABLE echo");
+        assertThat(reader.run("TABLE price").value()).isEqualTo("5");
+        assertThat(reader.run("TABLE echo").state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aViewThatWasMadeBeforeTheFirstReadIsNoConflict() {
+        reader.run("BEGIN READ ONLY; SELECT 1");
+        load("CREATE " + PRICE.formatted(1));
+        load("TABLE price");
+        assertThat(reader.run(SUM).value()).isEqualTo("5");
+        assertThat(reader.run("TABLE price").value()).isEqualTo("5");
     }
 
     private void load(String sql) {

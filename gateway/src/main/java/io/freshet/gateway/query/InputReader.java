@@ -125,6 +125,9 @@ final class InputReader {
                     agreement::mayTryAnother,
                     at -> Futures.attempt(() -> {
                         requireCopied(at.moment());
+                        if (shared != null) {
+                            views.forEach(input -> at.requireExisted(input.view(), cluster.catalog()));
+                        }
                         tables.stream()
                                 .filter(table -> !isOneView || !fromPrimary.containsKey(table))
                                 .forEach(table -> at.requireSameNames(table, cluster.catalog()));

@@ -11,11 +11,13 @@ import io.freshet.mirror.Pin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.postgres.log.SourceStatus;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -37,8 +39,34 @@ public final class Snapshot implements AutoCloseable {
     private @Nullable Catalog latest;
     private @Nullable Catalog atMoment;
 
-    /** {@code before} is a catalog from before the moment was taken. */
-    record Pinned(Moment moment, Pin pin, Catalog before) {
+    /**
+     * A moment that has been taken.
+     *
+     * @param before a catalog from before that
+     * @param after the catalog when the moment arrived, which has every view that was made before it
+     */
+    record Pinned(Moment moment, Pin pin, Catalog before, Catalog after) {
+        /**
+         * A view that was made since has a version at the moment's frontier if its sources have been quiet. Its name may have
+         * meant another view, or it may read definitions that don't count at the moment.
+         */
+        void requireExisted(ViewDef view, Catalog current) {
+            if (after.viewOfRelation(view.relation()).isEmpty()) {
+                throw current.viewOfRelation(view.relation()).isEmpty()
+                        ? new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + view.name() + "\" was dropped")
+                        : madeLater(view);
+            }
+            if (before.viewOfRelation(view.relation()).isEmpty()
+                    && current.withDependencies(List.of(view)).stream()
+                            .anyMatch(input -> input.id() != view.id() && input.switchSeq() >= moment.seq())) {
+                throw madeLater(view);
+            }
+        }
+
+        private static SqlException madeLater(ViewDef view) {
+            return conflict("view \"" + view.name() + "\" was made after this transaction's moment");
+        }
+
         /**
          * A table or column that has taken its name since the moment would be read from before it had its rows. A column that
          * is merely new has its default there. A table that no catalog has yet is this transaction's own.
@@ -154,7 +182,7 @@ public final class Snapshot implements AutoCloseable {
         }
         Catalog before = cluster.catalog();
         return job.await(cluster.controller().takeMoment()).thenApply(moment -> {
-            Pinned taken = new Pinned(moment, cluster.mirror().pin(moment), before);
+            Pinned taken = new Pinned(moment, cluster.mirror().pin(moment), before, cluster.catalog());
             pinned = taken;
             return taken;
         });
