@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.source.LostKey;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.TransactionResult.Effect;
 import java.util.List;
@@ -13,11 +14,15 @@ import java.util.concurrent.CompletableFuture;
 /** Turns the errors that sources give one transaction into those that its client should get. */
 final class Refusals {
     private static final String CONSTRAINT_CLASS = "23";
+    private static final SqlError LOST_KEY = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: another transaction has stored a key that this one had loaded with COPY");
 
     private final Cluster cluster;
     private final long firstVersion;
     private boolean hidesRows;
     private boolean overtaken;
+    private boolean isPastFirstStatement;
 
     Refusals(Cluster cluster) {
         this.cluster = cluster;
@@ -27,6 +32,11 @@ final class Refusals {
     /** A broken constraint's detail shows the row, which would let a user read a table by updating it. */
     void hideRows() {
         hidesRows = true;
+    }
+
+    /** From now on a {@link LostKey} may be that of a COPY which has succeeded, so it is no statement's own error. */
+    void notePastFirstStatement() {
+        isPastFirstStatement = true;
     }
 
     /** Whether a source has refused one of the transaction's plans. */
@@ -39,6 +49,9 @@ final class Refusals {
             if (error.state() == SqlState.UNDEFINED_TABLE || error.state() == SqlState.UNDEFINED_COLUMN) {
                 overtaken = true;
                 return afterDdl(job, error).thenApply(explained -> new TransactionResult.Failed(effects, explained));
+            }
+            if (isPastFirstStatement && LostKey.isMarked(error)) {
+                return CompletableFuture.completedFuture(new TransactionResult.Failed(effects, LOST_KEY));
             }
             if (hidesRows && error.state().code().startsWith(CONSTRAINT_CLASS)) {
                 return CompletableFuture.completedFuture(

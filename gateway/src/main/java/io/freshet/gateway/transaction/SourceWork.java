@@ -117,6 +117,10 @@ public final class SourceWork {
         return !tied && !source.equals(target);
     }
 
+    void notePastFirstStatement() {
+        refusals.notePastFirstStatement();
+    }
+
     void hideRowsInErrors() {
         refusals.hideRows();
     }

@@ -153,7 +153,9 @@ public final class Transaction implements ReadScope {
 
     /** Counts a statement, which is {@code last} if the end of the query or a Sync is known to follow it. */
     public void startStatement(boolean last) {
-        statements++;
+        if (statements++ > 0) {
+            sources.notePastFirstStatement();
+        }
         queried = true;
         endsAfterStatement = last && !explicit;
     }
@@ -335,6 +337,9 @@ public final class Transaction implements ReadScope {
 
     /** The last log that it commits to records its id. That is the controller's, unless it only writes rows. */
     CompletableFuture<Done> commit(Job job) {
+        if (explicit) {
+            sources.notePastFirstStatement();
+        }
         String source = definitions == null ? sources.target() : null;
         return (definitions == null ? Futures.done() : definitions.prepare(job, sources))
                 .thenCompose(_ -> sources.commit(job, !explicit, source == null ? null : id))

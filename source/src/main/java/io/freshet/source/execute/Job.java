@@ -7,6 +7,7 @@ import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.source.LostKey;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.ArrayList;
@@ -103,10 +104,7 @@ public final class Job {
             return false;
         } catch (SqlException e) {
             Call call = calls.get(next);
-            boolean answeredBefore = call.step().expected() != null;
-            boolean isOwnError =
-                    call.statement().isLoad() || call.statement().isFence() || e.state() == SqlState.UNDEFINED_TABLE;
-            error = answeredBefore && !isOwnError ? CONFLICT : e.error();
+            error = call.step().expected() == null ? e.error() : errorOfAnswered(call, e.error());
         } catch (RuntimeException | StackOverflowError e) {
             // Only the workspace was written. Stopping would let one statement, sent again, stop every voter in turn.
             LOG.error(
@@ -115,6 +113,14 @@ public final class Job {
             error = new SqlError(SqlState.INTERNAL_ERROR, "the source could not run the statement: " + e);
         }
         return true;
+    }
+
+    /** What the client is told when a step fails that it has had another answer for. */
+    private static SqlError errorOfAnswered(Call call, SqlError error) {
+        if (call.statement().isFence() || error.state() == SqlState.UNDEFINED_TABLE) {
+            return error;
+        }
+        return call.statement().isLoad() && call.step().undo() == null ? LostKey.mark(error) : CONFLICT;
     }
 
     /** Runs a step at the edge of a stretch that the client has rolled back. */

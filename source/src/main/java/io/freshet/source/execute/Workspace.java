@@ -3,6 +3,7 @@ package io.freshet.source.execute;
 import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
+import io.freshet.source.LostKey;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,7 +178,9 @@ public final class Workspace {
     /** Why the transaction can't go on after such a change. A lone COPY can only have lost a race for a key. */
     public SqlError conflictWith(long tableId, @Nullable Slice newRow) {
         TableWork work = find(tableId);
-        return onlyLoads && work != null && newRow != null ? work.shape().duplicateKey(newRow) : Job.CONFLICT;
+        return onlyLoads && work != null && newRow != null
+                ? LostKey.mark(work.shape().duplicateKey(newRow))
+                : Job.CONFLICT;
     }
 
     /** The table as this transaction sees it. */
