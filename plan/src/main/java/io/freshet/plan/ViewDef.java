@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param relation the id of the view's first definition. Grants and indexes belong to it, so they outlast a replacement.
  * @param since where it took over from an earlier definition, if it has
  * @param references what the names in its query meant, once its plan no longer shows that
- * @param failure why it can't be planned since PostgreSQL changed its tables. Its plan then only raises that.
+ * @param failure why it can't be planned, as when PostgreSQL has changed its tables. Its plan then only raises that.
  * @param timeZone that of the session that made it; null for UTC
  * @param dialect the {@link #DIALECT} of the build that planned it, or an outdated view that it reads; null for release 0.1.0
  * @param writtenAt the time that {@code 'now'} in its query stands for; null if that moves, as it did before dialect 3
@@ -175,12 +175,25 @@ public record ViewDef(
         String advice = meanings().stream().anyMatch(reference -> reference.lost() != null)
                 ? ". Mend it with CREATE OR REPLACE"
                 : ". Put back what it reads, or mend it with CREATE OR REPLACE";
+        return failing(newId, reason, advice, sources);
+    }
+
+    /**
+     * A definition that holds this new view's name and columns until a switch brings what it reads. It only fails, and has no
+     * sources, so that no change of one plans it again.
+     */
+    public ViewDef standIn() {
+        String reason = "materialized view " + name + " reads a new definition that has not taken over";
+        return failing(id, reason, ". If that was given up, mend it with CREATE OR REPLACE", List.of());
+    }
+
+    private ViewDef failing(long newId, String reason, String advice, List<String> awaited) {
         SqlError error = new SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason + advice);
         Plan row = new Plan.Values(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));
         return new ViewDef(
-                newId, name, sql, columns, raising, sources, relation, null, meanings(), reason, timeZone, writtenAt);
+                newId, name, sql, columns, raising, awaited, relation, null, meanings(), reason, timeZone, writtenAt);
     }
 
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {

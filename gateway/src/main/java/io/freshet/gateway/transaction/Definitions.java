@@ -82,7 +82,16 @@ public final class Definitions {
     List<String> add(List<CatalogChange> more) {
         Catalog before = catalog();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
-        List<CatalogChange> remaking = needsOldDefinitionsGone(more) ? replaced.remaking(overlaid) : List.of();
+        SqlState refusal = refusalByOldDefinitions(more);
+        boolean isDependedOn = refusal == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
+        if (more.size() == 1
+                && more.getFirst() instanceof CatalogChange.CreateView(ViewDef view)
+                && (isDependedOn || refusal == SqlState.FEATURE_NOT_SUPPORTED)) {
+            // It uses a column that only a new definition has, or has with this type.
+            apply(replaced.creatingAtSwitch(view));
+            return List.of();
+        }
+        List<CatalogChange> remaking = isDependedOn ? replaced.remaking(overlaid) : List.of();
         if (!remaking.isEmpty()) {
             apply(remaking);
         }
@@ -95,17 +104,16 @@ public final class Definitions {
                 .toList();
     }
 
-    /** The changes suit the replaced views' new definitions, but may drop something that the old ones read. */
-    private boolean needsOldDefinitionsGone(List<CatalogChange> more) {
-        if (replaced.isEmpty()) {
-            return false;
+    /** The changes suit the replaced views' new definitions, but may drop what the old ones read, or read what they lack. */
+    private @Nullable SqlState refusalByOldDefinitions(List<CatalogChange> more) {
+        if (replaced.isEmpty() || more.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
+            return null;
         }
         try {
             var _ = overlaid.apply(tentatively(more));
-            return false;
+            return null;
         } catch (SqlException e) {
-            return e.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST
-                    && more.stream().noneMatch(CatalogChange.ReplaceView.class::isInstance);
+            return e.state();
         }
     }
 

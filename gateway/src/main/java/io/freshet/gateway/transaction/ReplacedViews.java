@@ -23,16 +23,25 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The views that a transaction replaces. Its commit is answered when they have switched, or have failed to. */
 final class ReplacedViews {
     private static final Duration POLL_PERIOD = Duration.ofMillis(20);
     private static final Duration ABANDON_PATIENCE = Duration.ofMillis(1500);
 
+    /** For another transaction whose requests are given up with this one's. */
+    private static final SqlError BYSTANDER = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access because another replacement in the same switch was cancelled");
+
     private final Cluster cluster;
 
     /** The last request for each relation. */
     private final Map<Long, ViewDef> requests = new LinkedHashMap<>();
+
+    /** Why the client stopped waiting for the switch, if it has. */
+    private @Nullable SqlError cancellation;
 
     ReplacedViews(Cluster cluster) {
         this.cluster = cluster;
@@ -78,6 +87,11 @@ final class ReplacedViews {
         return changes;
     }
 
+    /** The changes that make a view which can't run over the old definitions. Its query takes over in the same switch as the new ones. */
+    List<CatalogChange> creatingAtSwitch(ViewDef view) {
+        return List.of(new CatalogChange.CreateView(view.standIn()), new CatalogChange.ReplaceView(withNewId(view)));
+    }
+
     private ViewDef withNewId(ViewDef view) {
         return view.afresh(Statements.newId(cluster.env().random()));
     }
@@ -88,12 +102,16 @@ final class ReplacedViews {
      * @param alone whether the transaction did nothing else, so that a failure leaves nothing of it behind
      */
     CompletableFuture<Done> awaitSwitch(Job job, boolean alone) {
-        return Futures.repeat(() -> isPending() ? Futures.againAfter(job.sleep(POLL_PERIOD)) : Futures.stop())
+        return awaitEndings(job)
                 .exceptionallyCompose(failure -> abandon(Futures.toError(failure)))
                 .thenApply(done -> {
                     requireSwitched(alone);
                     return done;
                 });
+    }
+
+    private CompletableFuture<Done> awaitEndings(Job job) {
+        return Futures.repeat(() -> isPending() ? Futures.againAfter(job.sleep(POLL_PERIOD)) : Futures.stop());
     }
 
     private boolean isPending() {
@@ -102,19 +120,58 @@ final class ReplacedViews {
     }
 
     private CompletableFuture<Done> abandon(SqlError reason) {
-        List<CatalogChange> changes = requests.values().stream()
-                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), reason))
+        cancellation = reason;
+        List<CatalogChange> wholeSwitch = requests.values().stream()
+                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), BYSTANDER))
                 .toList();
         // The statement's own job has been cancelled already.
         Job job = new Job(cluster.env());
         Timer patience = cluster.env().schedule(ABANDON_PATIENCE, () -> job.cancel(reason));
-        return job.await(cluster.controller().changeCatalog(changes)).handle((_, _) -> {
-            patience.cancel();
-            if (isPending()) {
-                throw LeaderWriter.unknown(reason).toException();
-            }
-            return Done.DONE;
-        });
+        return Futures.attempt(() -> leaveSharedSwitch(job))
+                .handle((_, _) -> isPending())
+                .thenCompose(pending -> pending
+                        ? job.await(cluster.controller().changeCatalog(wholeSwitch))
+                                .thenApply(_ -> Done.DONE)
+                        : Futures.done())
+                .handle((_, _) -> {
+                    patience.cancel();
+                    if (isPending()) {
+                        throw LeaderWriter.unknown(reason).toException();
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    /**
+     * Gives up only this transaction's requests, if their switch has others too. They are tied, so stating the present definition of
+     * one ends all. The catalog refuses that if the switch is closing or over, or if the others can't do without them.
+     */
+    private CompletableFuture<Done> leaveSharedSwitch(Job job) {
+        Catalog catalog = cluster.catalog();
+        ViewDef request = requests.values().stream()
+                .filter(own -> catalog.replacements().isPending(own.id()))
+                .findFirst()
+                .orElse(null);
+        if (request == null || !sharesSwitch(request, catalog.replacements())) {
+            return Futures.done();
+        }
+        ViewDef present = catalog.viewOfRelation(request.relation()).orElseThrow();
+        List<CatalogChange> restating = List.of(
+                new CatalogChange.RequireDefinition(present.id(), present.name()),
+                new CatalogChange.ReplaceView(withNewId(present)));
+        // The controller's answer waits for a fresh moment, so the catalog may tell sooner.
+        return CompletableFuture.anyOf(Definitions.changeCatalog(cluster, job, restating, null), awaitEndings(job))
+                .thenApply(_ -> Done.DONE);
+    }
+
+    private boolean sharesSwitch(ViewDef request, Replacements replacements) {
+        Set<Long> relations = replacements.switches().stream()
+                .map(drafts -> drafts.stream().map(ViewDef::relation).collect(Collectors.toSet()))
+                .filter(members -> members.contains(request.relation()))
+                .findFirst()
+                .orElse(Set.of());
+        return replacements.requested().stream()
+                .anyMatch(other -> relations.contains(other.relation()) && !requests.containsKey(other.relation()));
     }
 
     /** The catalog keeps only the latest endings. The requests that had anything to build end last, and all alike. */
@@ -131,6 +188,7 @@ final class ReplacedViews {
         SqlError error = known.stream()
                 .flatMap(ending -> Stream.ofNullable(ending.error()))
                 .findFirst()
+                .map(ended -> cancellation == null ? ended : cancellation)
                 .orElse(null);
         if (error != null) {
             throw alone

@@ -1,0 +1,158 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replacements of views beside other DDL, of their own transaction and of other sessions. */
+class ReplacementsSimulationTest {
+    private static final String REPLACE = "CREATE OR REPLACE MATERIALIZED VIEW ";
+    private static final String DOUBLE_ITEMS = REPLACE + "items AS SELECT amount * 2 AS amount, code FROM a.item";
+    private static final String NEGATE_TOTAL = REPLACE + "total AS SELECT -sum(amount) AS sum FROM items";
+    private static final String ADD_TAXES = "BEGIN; " + REPLACE
+            + "items AS SELECT amount, code, amount / 5 AS tax FROM a.item;"
+            + " CREATE MATERIALIZED VIEW taxes AS SELECT sum(tax) FROM items";
+
+    private final Scenario scenario = new Scenario(1);
+    private final Simulation sim = scenario.sim;
+    private final SqlClient one;
+    private final SqlClient two;
+
+    ReplacementsSimulationTest() {
+        scenario.loaded = false;
+        SqlGateways gateways = new SqlGateways(scenario);
+        one = SqlClient.patient(sim, gateways, "gateway-1");
+        two = SqlClient.patient(sim, gateways, "gateway-2");
+        succeed(one, """
+                CREATE TABLE a.item (amount int PRIMARY KEY, code int); INSERT INTO a.item VALUES (100, 42);
+                CREATE MATERIALIZED VIEW items AS TABLE a.item; CREATE MATERIALIZED VIEW other AS SELECT 0;
+                CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM items""");
+        succeed(two, "SELECT * FROM total, other");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        code, amount / 5 AS tax | sum(tax)          | 22
+        code::text              | sum(length(code)) | 3
+        """)
+    void aViewOfANewColumnLeavesSubscribersConnected(String columns, String result, String expected) {
+        succeed(two, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE total; FETCH 2 FROM c");
+        succeed(one, "BEGIN; " + REPLACE + "items AS SELECT amount, " + columns + " FROM a.item");
+        succeed(one, "CREATE MATERIALIZED VIEW added AS SELECT " + result + " AS n FROM items");
+        succeed(one, "CREATE INDEX by_n ON added (n); CREATE MATERIALIZED VIEW above AS TABLE added; COMMIT");
+        succeed(one, "INSERT INTO a.item VALUES (10, 7)");
+        sim.runFor(ofSeconds(2));
+
+        assertThat(succeed(one, "TABLE above")).isEqualTo(expected);
+        assertThat(Stream.generate(() -> two.run("FETCH 1 FROM c").state()).limit(4))
+                .containsOnlyNulls();
+        succeed(one, "DROP INDEX by_n");
+    }
+
+    @Test
+    void aViewOfANewColumnShowsNoRowsBeforeTheSwitch() {
+        assertThat(succeed(one, ADD_TAXES + "; TABLE taxes")).isEqualTo("20");
+        holdFills();
+        List<SqlClient.Answer> commit = send(one, "COMMIT");
+        assertThat(two.run("SET statement_timeout = 500; TABLE taxes").state()).isEqualTo("57014");
+        sim.network().heal();
+
+        assertThat(await(commit).state()).isNull();
+        assertThat(succeed(two, "TABLE taxes")).isEqualTo("20");
+    }
+
+    @Test
+    void aViewOfAColumnThatNeverCameFailsUntilItIsMended() {
+        succeed(one, ADD_TAXES);
+        holdFills();
+        assertThat(one.run("SET statement_timeout = 2000; COMMIT").state()).isEqualTo("40003");
+        sim.network().heal();
+        succeed(one, "RESET statement_timeout");
+
+        assertThat(two.run("SELECT count(*) FROM taxes").state()).isEqualTo("55000");
+        assertThat(succeed(two, "TABLE total")).isEqualTo("100");
+        succeed(one, ADD_TAXES.replace("CREATE MATERIALIZED VIEW ", REPLACE) + "; COMMIT");
+        assertThat(succeed(two, "TABLE taxes")).isEqualTo("20");
+    }
+
+    @Test
+    void aViewOfANewColumnIsMadeAgainWithTheOthers() {
+        succeed(one, "CREATE TABLE a.new (amount int PRIMARY KEY, code int); INSERT INTO a.new VALUES (50, 0)");
+        succeed(one, ADD_TAXES.replace("a.item", "a.new") + "; DROP TABLE a.item; COMMIT");
+
+        assertThat(succeed(two, "SELECT taxes.sum + total.sum FROM taxes, total"))
+                .isEqualTo("60");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTimeoutGivesUpOnlyItsOwnReplacements(boolean isDependentHasty) {
+        holdFills();
+        List<SqlClient.Answer> patient =
+                send(one, "BEGIN; " + (isDependentHasty ? DOUBLE_ITEMS : NEGATE_TOTAL) + "; COMMIT");
+        succeed(two, "SET statement_timeout = 2000");
+        succeed(two, "BEGIN; " + REPLACE + "other AS SELECT 1; " + (isDependentHasty ? NEGATE_TOTAL : DOUBLE_ITEMS));
+        assertThat(two.run("COMMIT").state()).isEqualTo("57014");
+        sim.network().heal();
+
+        assertThat(await(patient).state()).isNull();
+        assertThat(succeed(one, "TABLE total")).isEqualTo(isDependentHasty ? "200" : "-100");
+        assertThat(succeed(one, "TABLE other")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2BP01", "true, 40001"})
+    void aReplacementThatNeedsACancelledOneConflicts(boolean isInBlock, String state) {
+        succeed(two, "SET statement_timeout = 3000");
+        holdFills();
+        List<SqlClient.Answer> hasty = send(two, REPLACE + "total AS SELECT sum(code) FROM items");
+        String narrow = REPLACE + "items AS SELECT code FROM a.item";
+        if (isInBlock) {
+            succeed(one, "BEGIN; " + narrow);
+        }
+        List<SqlClient.Answer> patient = send(one, isInBlock ? "COMMIT" : narrow);
+
+        assertThat(await(hasty).state()).isEqualTo("57014");
+        assertThat(await(patient).state()).isEqualTo(state);
+        sim.network().heal();
+        sim.runFor(ofSeconds(3));
+        assertThat(succeed(one, "TABLE total")).isEqualTo("100");
+    }
+
+    /** No new definition gets its rows to a view store until the network is healed. */
+    private void holdFills() {
+        List<String> workers = sim.config().names(Role.WORKER);
+        List<String> stores = sim.config().names(Role.STORE);
+        sim.network().cut((from, to) -> workers.contains(from) && stores.contains(to));
+    }
+
+    private static @Nullable String succeed(SqlClient client, String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+
+    /** Sends a query, and gives it the time to reach the catalog. */
+    private List<SqlClient.Answer> send(SqlClient client, String sql) {
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        client.query(sql, answers::add);
+        sim.runFor(ofMillis(500));
+        return answers;
+    }
+
+    private SqlClient.Answer await(List<SqlClient.Answer> answers) {
+        sim.runUntil(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+}
