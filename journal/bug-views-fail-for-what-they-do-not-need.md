@@ -11,8 +11,17 @@ The script `upgrade-fails-a-view-with-an-unused-with` passes.
 **Cost.** None. A built-in table's column still can't be dropped under a view of its whole rows (`2BP01`), as the manual says.
 
 **Branches that are switched off.** A tester who had not written the code found that an upgrade also failed a view with a subquery under `false AND` or `true OR` whose table had been dropped (`upgrade-fails-a-view-with-a-branch-that-is-switched-off`).
-Of 30 places for a subquery that the developer tried, the plan left it out only in the conditions of `WHERE`, `ON` and `HAVING`, and in an unused `WINDOW`.
+Of 30 places for a subquery that the developer tried, the plan left it out only in the conditions of `WHERE`, `ON` and `HAVING`, and in an unused `WINDOW`, which is never bound.
 In a stored view, an operand of `AND` or `OR` in those conditions that can't be bound now stands as a subquery of which nothing is known, and its error is raised only if that is in the plan (`DeadBranches`).
 Under a select list the lost operand could have held an outer query's only aggregate, so there the new plan must also equal the old one. `RenewalTest.aBranchThatIsSwitchedOffMayNameWhatHasBeenDropped` failed before.
 
-**Still open.** A subquery that is compared with the constant `NULL`, or is in an unused `WINDOW` (`upgrade-fails-a-view-with-a-subquery-that-is-never-computed`). The same fix does not reach them, since a stand-in needs a type, and that went with the table.
+**Subqueries beside a `NULL`.** The developer of that fix found that it missed `NULL = (SELECT ...)` (`upgrade-fails-a-view-with-a-subquery-that-is-never-computed`), since a stand-in needs a type, and that went with the table.
+The script's other view, with an unused `WINDOW`, was listed as failing too, but did not fail when the script was run. Two rules need no type:
+
+- In those conditions, a comparison that can't be bound is `NULL` if one side is written as `NULL`, a cast of it, or arithmetic on it.
+- If a view still can't be bound, each subquery that fails is taken for `NULL`. That counts only if it gives the very plan that is stored, so the view computes what it always has.
+
+Trying types in turn was rejected: a wrong one changes `pg_typeof`, or the arithmetic around a `COALESCE`, and the plan wouldn't show it.
+Two tests in `RenewalTest` failed before, and `aSubqueryThatMayCountMayNot` holds the limits. A view that fails is now bound twice.
+
+**What remains.** Where only the second rule applies, as for `(SELECT ...) LIKE NULL`, a view whose plan differs for another reason still fails with `55000` until it is replaced. So does one in which `NULL` has no type that fits.

@@ -3,8 +3,8 @@
 Promise: P62 and P94, a folder "opens with all its rows and views".
 Steps: on 6086a119, make a view that compares a subquery with NULL, and one with a subquery in a WINDOW that nothing uses. Drop the subqueries' table, which is allowed. Upgrade.
 Expected: the same rows.
-Got: 55000, "can't be planned by this release", until the view is replaced.
-Cause: the whole text is bound again, and the subquery's type is not known any more. DeadBranches stands in only for an operand of AND or OR, which is always a boolean.
+Got: 55000, "can't be planned by this release", for the first view, until it is replaced.
+Cause: the whole text is bound again, and the subquery's type is not known any more. DeadBranches stood in only for an operand of AND or OR, which is always a boolean.
 """
 
 import os

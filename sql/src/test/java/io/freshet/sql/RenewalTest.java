@@ -136,6 +136,59 @@ class RenewalTest {
         assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id = 1 OR NULL = (SELECT max(x) FROM s.old)",
+                "(SELECT max(x) FROM s.old) + 1 > NULL::int",
+                "(id <> 2 * NULL::int - (SELECT max(x) FROM s.old)) IS NULL"
+            })
+    void aComparisonWithNullMayNameWhatHasBeenDroppedThoughThePlanChanges(String condition) {
+        String query = "SELECT id FROM (SELECT id FROM s.t %s) s WHERE " + condition + " LIMIT 2";
+        catalog = catalog.apply(bind(catalog, "CREATE TABLE s.old (id int PRIMARY KEY, x int)"));
+        Plan meant = view(query.formatted("ORDER BY id DESC")).plan();
+        ViewDef old = store(query.formatted("ORDER BY id DESC"), query.formatted(""));
+        catalog = catalog.apply(bind(catalog, "DROP TABLE s.old"));
+
+        assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(meant).isNotEqualTo(old.plan());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM s.t WHERE id = 1 OR (SELECT max(x) FROM s.old) BETWEEN NULL AND NULL",
+                "SELECT id FROM s.t WHERE id = 1 OR (SELECT max(x)::text FROM s.old) LIKE NULL",
+                "SELECT id FROM s.t WHERE id = 1 OR (SELECT max(x) FROM s.old) > nullif(1, 1)",
+                "SELECT id FROM s.t WHERE id = 1 OR c = repeat(NULL, (SELECT max(x) FROM s.old))",
+                "SELECT id FROM s.t WHERE id = 1 OR EXISTS (TABLE s.old) = nullif(true, true)",
+                "SELECT c FROM s.t GROUP BY c HAVING min(id) = 1 OR NULL = (SELECT max(x) FROM s.old)"
+            })
+    void anySubqueryThatTheSamePlanLeavesOutMayNameWhatHasBeenDropped(String query) {
+        catalog = catalog.apply(bind(catalog, "CREATE TABLE s.old (id int PRIMARY KEY, x int)"));
+        ViewDef old = store(query, query);
+        for (String drop : List.of("ALTER TABLE s.old DROP x", "DROP TABLE s.old")) {
+            catalog = catalog.apply(bind(catalog, drop));
+
+            assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM s.t WHERE id = (TABLE s.gone)",
+                "SELECT id FROM s.t WHERE NULL IS DISTINCT FROM (TABLE s.gone)",
+                "SELECT id FROM s.t WHERE ARRAY[id] = NULL || ARRAY(TABLE s.gone)",
+                "SELECT id FROM s.t WHERE (id, NULL) < (SELECT x, x FROM s.gone)",
+                "SELECT id FROM s.t WHERE NULL = ALL (TABLE s.gone)",
+                "SELECT (SELECT 1 WHERE NULL = (SELECT max(t.id) FROM s.gone)) AS id FROM s.t t"
+            })
+    void aSubqueryThatMayCountMayNot(String query) {
+        ViewDef old = store(query, "SELECT max(id) AS id FROM s.t");
+
+        assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
+    }
+
     @Test
     void aViewThatIsRefusedNowFails() {
         ViewDef old = store(

@@ -5,51 +5,110 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Plan;
+import io.freshet.sql.ast.Expression;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Subquery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The operands of AND and OR that can't be bound any more, in the conditions of a stored view. A plan leaves out the subquery
- * of {@code true OR EXISTS (...)}, so nothing has kept what that names from being dropped. Each such operand is bound as a
- * subquery of which nothing is known, and its error counts only if that is in the plan.
+ * The parts of a stored view's query that can't be bound any more. A plan leaves out the subquery of {@code true OR EXISTS (...)}
+ * or {@code NULL = (...)}, so nothing has kept what that names from being dropped.
  */
 final class DeadBranches {
+    /** These give NULL for a NULL operand of any type. */
+    private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
+    private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "%");
+
     private final Context context;
     private final List<SqlException> errors = new ArrayList<>();
 
-    /** The error of an operand that may have had the only aggregate of a query around it, and so have made that one row. */
+    /** The errors of the parts whose stand-ins may change the plan, which must then be the stored one. */
     private final List<SqlException> doubtful = new ArrayList<>();
+
+    private boolean guesses;
 
     DeadBranches(Context context) {
         this.context = context;
     }
 
-    Expr bind(Scope scope, Supplier<Expr> operand) {
+    /** From here on any subquery that can't be bound is taken for NULL. */
+    void guess() {
+        guesses = true;
+    }
+
+    /** An operand of AND or OR stands as a subquery of which nothing is known, and its error counts only if that is in the plan. */
+    Expr operand(Scope scope, Supplier<Expr> operand) {
+        return inCondition(scope, operand, error -> {
+            Plan unknown =
+                    new Plan.SystemScan("", Integer.toString(errors.size()), List.of(), List.of(SqlType.BOOLEAN));
+            errors.add(error);
+            Rel rows = Rel.scan(unknown, List.of(), context.ids);
+            return context.subqueries.placeholder(
+                    new Subquery(Subquery.Kind.SCALAR, rows, rows.columns().getFirst(), Exprs.TRUE));
+        });
+    }
+
+    /** A comparison with NULL is NULL, whatever its other side was. */
+    Expr operator(Scope scope, Expression.Operator written, Supplier<Expr> operator) {
+        return context.references != null && hasNullOperand(written, COMPARISONS)
+                ? inCondition(scope, operator, _ -> Exprs.nullOf(SqlType.BOOLEAN))
+                : operator.get();
+    }
+
+    /** @param type its type, as far as the text tells it */
+    Expr subquery(SqlType type, Supplier<Expr> subquery) {
+        return !guesses
+                ? subquery.get()
+                : orElse(subquery, error -> {
+                    doubtful.add(error);
+                    return Exprs.nullOf(type);
+                });
+    }
+
+    private Expr inCondition(Scope scope, Supplier<Expr> part, Function<SqlException, Expr> standIn) {
         Clause clause = scope.level().clause();
         if (context.references == null
                 || !(clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)) {
-            return operand.get();
+            return part.get();
         }
+        return orElse(part, error -> {
+            // It may have had the only aggregate of a query around it, and so have made that one row.
+            if (isInResults(scope)) {
+                doubtful.add(error);
+            }
+            return standIn.apply(error);
+        });
+    }
+
+    private Expr orElse(Supplier<Expr> part, Function<SqlException, Expr> standIn) {
         int open = context.openTables.size();
         try {
-            return operand.get();
+            return part.get();
         } catch (SqlException e) {
             if (context.openTables.size() > open) {
                 throw e;
             }
-            if (isInResults(scope)) {
-                doubtful.add(e);
-            }
-            Plan unknown =
-                    new Plan.SystemScan("", Integer.toString(errors.size()), List.of(), List.of(SqlType.BOOLEAN));
-            errors.add(e);
-            Rel rows = Rel.scan(unknown, List.of(), context.ids);
-            return context.subqueries.placeholder(
-                    new Subquery(Subquery.Kind.SCALAR, rows, rows.columns().getFirst(), Exprs.TRUE));
+            return standIn.apply(e);
         }
+    }
+
+    private static boolean hasNullOperand(Expression.Operator operator, Set<String> symbols) {
+        return symbols.contains(operator.symbol())
+                && operator.operands().stream().anyMatch(DeadBranches::isNull);
+    }
+
+    private static boolean isNull(Expression expression) {
+        return switch (expression) {
+            case Expression.Null _ -> true;
+            case Expression.Cast cast -> isNull(cast.operand());
+            case Expression.Operator operator -> hasNullOperand(operator, ARITHMETIC);
+            default -> false;
+        };
     }
 
     /** No view reads a system relation, so each scan of one stands for an operand. */

@@ -64,7 +64,8 @@ final class ExpressionBinder {
             case Expression.Truth(boolean value) -> value ? Exprs.TRUE : Exprs.FALSE;
             case Expression.Null _ -> NULL;
             case Expression.Parameter(int number) -> parameter(number);
-            case Expression.Operator operator -> operator(operator);
+            case Expression.Operator operator ->
+                context.deadBranches.operator(scope, operator, () -> operator(operator));
             case Expression.And(List<Expression> terms) ->
                 new Expr.And(guards().junction(conditions(terms, "AND"), Exprs::isFalse));
             case Expression.Or(List<Expression> terms) ->
@@ -79,11 +80,11 @@ final class ExpressionBinder {
                 resolver.quantified(q.symbol(), q.all(), bind(q.left()), bind(q.array()));
             case Expression.QuantifiedQuery q -> quantified(q);
             case Expression.Exists(Query query) ->
-                scope.level().subquery(List.of(expression), () -> subqueries().exists(query));
+                subquery(expression, SqlType.BOOLEAN, () -> subqueries().exists(query));
             case Expression.Subquery(Query query) ->
-                scope.level().subquery(List.of(expression), () -> subqueries().scalar(query));
+                subquery(expression, SqlType.UNKNOWN, () -> subqueries().scalar(query));
             case Expression.ArrayOf(Query query) ->
-                scope.level().subquery(List.of(expression), () -> subqueries().array(query));
+                subquery(expression, SqlType.UNKNOWN, () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
             case Expression.Cast(Expression operand, TypeName type)
             when type.namesObjects() -> castToName(bind(operand), type.bareName());
@@ -138,7 +139,7 @@ final class ExpressionBinder {
     }
 
     private List<Expr> conditions(List<Expression> terms, String construct) {
-        return Lists.map(terms, term -> context.deadBranches.bind(scope, () -> condition(term, construct)));
+        return Lists.map(terms, term -> context.deadBranches.operand(scope, () -> condition(term, construct)));
     }
 
     /** The condition of a filter or a join. Its own conjuncts need no guards, since the plain ones are applied first. */
@@ -193,8 +194,12 @@ final class ExpressionBinder {
 
     private Expr quantified(Expression.QuantifiedQuery test) {
         List<Expr> left = row(test.left());
-        return scope.level()
-                .subquery(List.of(test), () -> subqueries().quantified(left, test.symbol(), test.all(), test.query()));
+        return subquery(
+                test, SqlType.BOOLEAN, () -> subqueries().quantified(left, test.symbol(), test.all(), test.query()));
+    }
+
+    private Expr subquery(Expression written, SqlType type, Supplier<Expr> binding) {
+        return context.deadBranches.subquery(type, () -> scope.level().subquery(List.of(written), binding));
     }
 
     private SubqueryBinder subqueries() {

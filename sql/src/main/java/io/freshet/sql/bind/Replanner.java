@@ -163,7 +163,7 @@ public final class Replanner {
     private ViewDef plan(ViewDef view) {
         try {
             view.meanings().forEach(reference -> References.checkKnown(reference.without(lost)));
-            return LostMeanings.choose(view, byEachReading(view));
+            return LostMeanings.choose(view, definitionsOf(view));
         } catch (RuntimeException e) {
             // Whatever is wrong with one view must not stop its source.
             String reason = "materialized view " + view.name() + " " + trouble + ": "
@@ -175,8 +175,21 @@ public final class Replanner {
         }
     }
 
+    /** As a last resort, the subqueries that can't be bound are guessed at. That counts only if it gives the very plan that is stored. */
+    private List<ViewDef> definitionsOf(ViewDef view) {
+        try {
+            return byEachReading(view, _ -> {});
+        } catch (SqlException refusal) {
+            try {
+                return byEachReading(view, DeadBranches::guess);
+            } catch (RuntimeException _) {
+                throw refusal;
+            }
+        }
+    }
+
     /** Fails only if no reading of its names will do. */
-    private List<ViewDef> byEachReading(ViewDef view) {
+    private List<ViewDef> byEachReading(ViewDef view, Consumer<DeadBranches> leniency) {
         Environment environment = new Environment(catalog, SystemObjects.NONE, newIds)
                 .inZone(view.timeZone())
                 .at(Objects.requireNonNullElse(view.writtenAt(), 0L));
@@ -187,7 +200,10 @@ public final class Replanner {
                 List<Reference> meanings = new KnownEnums(catalog)
                         .withPresentIds(References.toldApart(reading, view.plan(), catalog), view, this::nextOf);
                 Databases databases = new Databases(catalog, KnownEnums.in(meanings));
-                bound.add(Context.bind(environment, List.of(), 0, databases, context -> bind(view, meanings, context)));
+                bound.add(Context.bind(environment, List.of(), 0, databases, context -> {
+                    leniency.accept(context.deadBranches);
+                    return bind(view, meanings, context);
+                }));
             } catch (SqlException e) {
                 refusals.add(e);
             }
