@@ -10,4 +10,8 @@ A tester who had not written the code found these, by sending the same statement
 
 **Test.** `SettingsTest`, and the script, which was seen to fail before. **Cost.** The names count toward a session's memory, and may take 1 MB.
 
-**Still open.** A setting of PostgreSQL's that Freshet lacks, such as `transaction_timeout`, gives `42704` (`promise/unknown-setting-of-postgres-is-called-unrecognized`). Telling those from misspellings takes a list of all of them. No fix was tried.
+**Settings that only PostgreSQL has.** One such as `transaction_timeout` gave `42704`, as a misspelt one does (`promise/unknown-setting-of-postgres-is-called-unrecognized`), since a gateway knew only its own names.
+`postgres-settings.txt` now has the names from a PostgreSQL 18 server's `pg_settings`, and six that the view hides. They give `0A000`. `SettingsTest` failed without that. It costs a list that is read at the first such error.
+
+The list was first a part of `postgres-catalog.txt`. A test compares that file with a live server, and a minor release may add a setting, so it got its own.
+`current_setting(name, true)` still gives null for these names, which agrees with `pg_settings` here. Clients use that form to ask whether a server has a setting, and an error would stop them.

@@ -3,6 +3,7 @@ package io.freshet.expr;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The names that PostgreSQL has built in, so that the use of one that Freshet lacks is told from a mistake. */
@@ -13,10 +14,22 @@ public final class PostgresCatalog {
                     .map(line -> (line + " ").split(" ", 3))
                     .collect(Collectors.toMap(words -> words[0] + " " + words[1], words -> words[2]));
 
+    /**
+     * PostgreSQL 18's {@code SELECT lower(name) FROM pg_settings}, and the six that it hides there, such as {@code role}. They are
+     * kept apart from the catalog, since a minor release may add one.
+     */
+    private static final Set<String> SETTINGS =
+            Set.copyOf(Resources.lines(PostgresCatalog.class, "postgres-settings.txt"));
+
     private PostgresCatalog() {}
 
     public static boolean hasRelation(String schema, String name) {
         return ENTRIES.containsKey("relation " + schema + "." + name);
+    }
+
+    /** Whether there is a setting of this name, which must be in lower case. */
+    public static boolean hasSetting(String name) {
+        return SETTINGS.contains(name);
     }
 
     /** None if there is no such relation. */

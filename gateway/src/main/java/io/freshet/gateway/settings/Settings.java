@@ -3,6 +3,7 @@ package io.freshet.gateway.settings;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.value.SessionZones;
 import io.freshet.gateway.limit.Claim;
 import java.time.Duration;
@@ -81,7 +82,7 @@ public final class Settings implements AutoCloseable {
     }
 
     public String get(String name) {
-        return find(name).orElseThrow(() -> unrecognized(name));
+        return find(name).orElseThrow(() -> unknown(name));
     }
 
     /** Sets a value until the session ends or, if local, until the transaction does. Null means the default. */
@@ -233,7 +234,7 @@ public final class Settings implements AutoCloseable {
     private String accept(String name, String value) {
         Optional<Setting> known = Setting.named(name);
         if (known.isEmpty() && (!name.contains(".") || key(name).startsWith("freshet."))) {
-            throw unrecognized(name);
+            throw unknown(name);
         }
         String accepted = known.map(setting -> setting.accept(value)).orElse(value);
         if (known.equals(Optional.of(Setting.MIN_FRONTIER))) {
@@ -278,7 +279,9 @@ public final class Settings implements AutoCloseable {
         return BYTES_PER_STRING + 2L * text.length();
     }
 
-    private static SqlException unrecognized(String name) {
-        return new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    private static SqlException unknown(String name) {
+        return PostgresCatalog.hasSetting(key(name))
+                ? SqlException.unsupported("configuration parameter \"" + name + "\"")
+                : new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
     }
 }

@@ -53,6 +53,9 @@ class SettingsTest {
         "extra_float_digits, 4, 22023",
         "transaction_read_only, , 0A000",
         "nonsense, 1, 42704",
+        "transaction_timeout, 0, 0A000",
+        "Work_Mem, , 0A000",
+        "role, none, 0A000",
         "timezone, Asia/Nowhere, 22023",
         "datestyle, 'ISO, DMY', 0A000"
     })
@@ -60,6 +63,12 @@ class SettingsTest {
         assertThatThrownBy(() -> settings.set(name, value, false))
                 .isInstanceOfSatisfying(
                         SqlException.class, e -> assertThat(e.state().code()).isEqualTo(code));
+    }
+
+    @Test
+    void aSettingThatOnlyPostgresHasCannotBeRead() {
+        assertThatThrownBy(() -> settings.get("transaction_deferrable")).hasMessageContaining("is not supported");
+        assertThatThrownBy(() -> settings.get("transaction_deferable")).hasMessageContaining("unrecognized");
     }
 
     @Test
