@@ -12,4 +12,4 @@ The first version did so for a simple query's literals too, which are also param
 
 **Test.** `PostgresTablesTest.aPreparedStatementKeepsItsParametersTypesWhenAColumnIsWidened`, seen failing without the fix. The script passes.
 
-**Cost.** One more look-up for each execution of such a statement. It still gives `0A000` if one of its parameters has a type that an OID doesn't describe in full, such as an enum.
+**Cost.** One more look-up for each execution of such a statement. It still gives `0A000` if one of its parameters has a type that an OID doesn't describe in full, [other than an enum](bug-prepared-statement-with-an-enum-failed-after-a-column-was-widened.md).

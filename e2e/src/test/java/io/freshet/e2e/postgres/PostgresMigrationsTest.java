@@ -266,6 +266,37 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     }
 
     @Test
+    void aPreparedStatementThatTakesAnEnumOutlivesAWidenedColumn() throws SQLException {
+        try (Following source = start(
+                        "prepared_wider",
+                        "CREATE TYPE tier AS ENUM ('low'); CREATE TABLE t (id int PRIMARY KEY, tier tier)",
+                        "INSERT INTO t VALUES (1, 'low')");
+                Connection session = Following.freshet().connect(1)) {
+            source.read("TABLE prepared_wider.t");
+            Following.rows(session, "PREPARE above AS SELECT tier FROM prepared_wider.t WHERE id > $1 AND tier > $2");
+            source.write("ALTER TABLE t ALTER id TYPE bigint", "ALTER TYPE tier ADD VALUE 'none' BEFORE 'low'");
+            source.write("INSERT INTO t VALUES (2, 'none')");
+            source.read("TABLE prepared_wider.t");
+            assertThat(Following.rows(session, "EXECUTE above (0, 'none')")).containsExactly("low");
+        }
+    }
+
+    @Test
+    void aParameterThatIsDeclaredAsAnEnumOutlivesANewLabel() throws SQLException {
+        try (Following source = start(
+                        "declared_labels",
+                        "CREATE TYPE heat AS ENUM ('hot'); CREATE TABLE t (id int PRIMARY KEY, heat heat)",
+                        "INSERT INTO t VALUES (1, 'hot')");
+                Connection session = Following.freshet().connect(1)) {
+            source.read("TABLE declared_labels.t");
+            Following.rows(session, "PREPARE above (heat) AS SELECT heat FROM declared_labels.t WHERE heat > $1");
+            source.write("ALTER TYPE heat ADD VALUE 'cold' BEFORE 'hot'", "INSERT INTO t VALUES (2, 'cold')");
+            source.read("TABLE declared_labels.t");
+            assertThat(Following.rows(session, "EXECUTE above ('cold')")).containsExactly("hot");
+        }
+    }
+
+    @Test
     void aParentIsReadWithItsChildrenUnlessOnlyIsWritten() {
         String only = "SELECT * FROM ONLY $.t";
         try (Following source = start(

@@ -9,6 +9,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.Shape;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import java.util.List;
@@ -93,6 +94,26 @@ final class Preparer {
         if (!prepared.shape().takesAnEnum()) {
             return CompletableFuture.completedFuture(prepared);
         }
+        return relabel(job, prepared, statement).exceptionallyCompose(failure -> {
+            job.checkpoint();
+            // An enum that the client declared has the labels of the Parse, and so may no longer suit the columns.
+            List<SqlType> present = statement.declared().stream()
+                    .map(type -> Shape.isEnum(type)
+                            ? SystemCatalog.enumWithOid(session.caller, type.oid())
+                                    .orElse(type)
+                            : type)
+                    .toList();
+            return present.equals(statement.declared())
+                    ? CompletableFuture.failedFuture(failure)
+                    : session.server
+                            .statements()
+                            .declare(job, statement, present)
+                            .thenCompose(again -> relabel(job, prepared, again));
+        });
+    }
+
+    private CompletableFuture<PreparedStatement> relabel(
+            Job job, PreparedStatement prepared, CachedStatement statement) {
         return plan(job, statement)
                 .thenApply(planned -> new PreparedStatement(
                         statement, prepared.shape().withLabelsOf(planned.shape()), prepared.bytes()));

@@ -1,11 +1,13 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.expr.SqlType;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.ast.Statement;
 import java.lang.ref.SoftReference;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,11 @@ public final class CachedStatement {
         return parsed.parameters();
     }
 
+    /** The types that its client has declared for its parameters. */
+    public List<SqlType> declared() {
+        return key.declared();
+    }
+
     public int length() {
         return parsed.text().length();
     }
@@ -75,11 +82,13 @@ public final class CachedStatement {
         return syntax() instanceof Statement.Select && !acts;
     }
 
+    public boolean commits() {
+        return syntax() instanceof Command.Commit;
+    }
+
     /** Whether it may run in a block that has failed. */
     public boolean endsFailure() {
-        return syntax() instanceof Command.Commit
-                || syntax() instanceof Command.Rollback
-                || syntax() instanceof Command.RollbackTo;
+        return commits() || syntax() instanceof Command.Rollback || syntax() instanceof Command.RollbackTo;
     }
 
     /** Whether PostgreSQL takes a snapshot to run it. From then on a transaction's modes are fixed. */

@@ -25,32 +25,47 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
                                 columns.get(i).name().equals(promised.get(i).name()));
     }
 
-    /** Whether this shape infers other types for parameters than these, which a client could declare by their OIDs. */
+    /** Whether this shape infers other types for parameters than these, and declaring these would change no others. */
     public boolean hasDriftedFrom(List<SqlType> types) {
         return types.size() == parameters.size()
                 && !types.equals(parameters)
-                && types.stream().allMatch(type -> SqlType.ofOid(type.oid()).equals(Optional.of(type)));
+                && IntStream.range(0, types.size()).allMatch(i -> isDeclarable(types.get(i), parameters.get(i)));
+    }
+
+    /** An OID must describe the type in full, unless it is an enum that has stayed as it is. */
+    private static boolean isDeclarable(SqlType type, SqlType inferred) {
+        return isEnum(type) ? type.equals(inferred) : SqlType.ofOid(type.oid()).equals(Optional.of(type));
     }
 
     public boolean takesAnEnum() {
         return parameters.stream().anyMatch(Shape::isEnum);
     }
 
-    /** With the labels that the enums among its parameters have in a later shape, unless more than that has changed. */
+    /** With the labels that the enums among its parameters have in a later shape. */
     public Shape withLabelsOf(Shape later) {
-        return areAlike(parameters, later.parameters) ? new Shape(later.parameters, columns) : this;
+        return parameters.size() != later.parameters.size()
+                ? this
+                : new Shape(
+                        IntStream.range(0, parameters.size())
+                                .mapToObj(i -> (areAlike(parameters.get(i), later.parameters.get(i))
+                                                ? later.parameters
+                                                : parameters)
+                                        .get(i))
+                                .toList(),
+                        columns);
+    }
+
+    private static boolean areAlike(List<SqlType> these, List<SqlType> those) {
+        return these.size() == those.size()
+                && IntStream.range(0, these.size()).allMatch(i -> areAlike(these.get(i), those.get(i)));
     }
 
     /** A client knows an enum by its OID, whatever its labels are. */
-    private static boolean areAlike(List<SqlType> these, List<SqlType> those) {
-        return these.size() == those.size()
-                && IntStream.range(0, these.size())
-                        .allMatch(i -> these.get(i).equals(those.get(i))
-                                || (isEnum(these.get(i))
-                                        && these.get(i).oid() == those.get(i).oid()));
+    private static boolean areAlike(SqlType one, SqlType other) {
+        return one.equals(other) || (isEnum(one) && one.oid() == other.oid());
     }
 
-    private static boolean isEnum(SqlType type) {
+    public static boolean isEnum(SqlType type) {
         return type.scalar().kind() == TypeKind.ENUM;
     }
 }
