@@ -15,4 +15,4 @@ Such tries are 50 ms apart, and don't count towards going first, so they hold up
 On real processes `UPDATE`, `DELETE ... USING` and `RETURNING` gave the same error after 5 s, and a write went through once when the source came back after 2 s.
 
 **Cost.** A lone write no longer outlasts an outage of over 5 s of a source that it joins. A PostgreSQL source gets 10 s, since its first try waits too, and counts as away while it is [over a second behind](bug-read-fails-while-a-source-is-behind.md).
-A query string or pipeline of several statements is as before: it gave the moment's `40001`, with the source's name, after 0.3 s.
+A query string or pipeline of several statements was left as it was, and [mended later](bug-query-string-that-joined-a-source-that-was-away-conflicted.md).

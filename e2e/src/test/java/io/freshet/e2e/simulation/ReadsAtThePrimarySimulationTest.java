@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadsAtThePrimarySimulationTest {
     private static final String ORPHANS = "SELECT id FROM b.shipments WHERE id NOT IN (SELECT id FROM a.bought)";
     private static final String EARLY_MOMENT = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM shipped";
+    private static final String JOINING_WRITE = "INSERT INTO a.notes SELECT id FROM a.bought JOIN shipped USING (id)";
 
     private final Scenario scenario = new Scenario(1);
     private final Simulation sim = scenario.sim;
@@ -110,10 +111,7 @@ class ReadsAtThePrimarySimulationTest {
     @ValueSource(strings = {"shipped", "b.shipments"})
     void aLoneWriteWaitsOnlyAWhileForASourceThatIsAway(String shipments) {
         String write = "INSERT INTO a.notes SELECT id FROM a.bought JOIN " + shipments + " USING (id)";
-        ship(1);
-        succeed("TABLE shipped");
-        List<String> voters = sim.config().sourceVoters("b");
-        voters.forEach(voter -> sim.node(voter).pause());
+        List<String> voters = shipAndPause();
         SqlClient.Answer refusal = client.run(write);
         assertThat(refusal.state()).isEqualTo("57P03");
         assertThat(refusal.message()).contains("source \"b\"");
@@ -124,6 +122,36 @@ class ReadsAtThePrimarySimulationTest {
         sim.runUntil(() -> !answers.isEmpty());
         assertThat(answers.getFirst().state()).isNull();
         assertThat(succeed("SELECT count(*) FROM a.notes")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT", "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE a.notes; %s; COMMIT"})
+    void soDoesAQueryStringThatWrites(String frame) {
+        String writes = frame.formatted("INSERT INTO a.notes VALUES (7); " + JOINING_WRITE);
+        List<String> voters = shipAndPause();
+        SqlClient.Answer refusal = client.run(writes);
+        assertThat(refusal.state()).isEqualTo("57P03");
+        assertThat(refusal.message()).contains("source \"b\"");
+        succeed("ROLLBACK");
+
+        List<SqlClient.Answer> answers = send(writes);
+        sim.runFor(ofSeconds(2));
+        assertThat(service.run("INSERT INTO a.notes VALUES (8)").state()).isNull();
+        assertThat(answers).isEmpty();
+        voters.forEach(voter -> sim.node(voter).resume());
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(answers.getFirst().state()).isNull();
+        assertThat(succeed("SELECT sum(id) FROM a.notes")).isEqualTo("16");
+    }
+
+    @Test
+    void aTimeoutEndsTheWaitForASourceAndABlockThatStaysOpenHasNone() {
+        shipAndPause();
+        assertThat(client.run("SET LOCAL statement_timeout = '2s'; INSERT INTO a.notes VALUES (7); " + JOINING_WRITE)
+                        .state())
+                .isEqualTo("57014");
+        assertThat(client.run("BEGIN; " + JOINING_WRITE).state()).isEqualTo("40001");
+        assertThat(succeed("ROLLBACK; SELECT count(*) FROM a.notes")).isEqualTo("0");
     }
 
     @ParameterizedTest
@@ -145,6 +173,15 @@ class ReadsAtThePrimarySimulationTest {
                 .isNull();
         assertThat(service.run("INSERT INTO b.shipments VALUES (" + id + ")").state())
                 .isNull();
+    }
+
+    /** Gives the voters of the source of shipments. */
+    private List<String> shipAndPause() {
+        ship(1);
+        succeed("TABLE shipped");
+        List<String> voters = sim.config().sourceVoters("b");
+        voters.forEach(voter -> sim.node(voter).pause());
+        return voters;
     }
 
     private void keepShipping(int id) {

@@ -211,23 +211,25 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     /** Queued writes came before the request that failed, so their replies, or their error, come first. */
     private CompletableFuture<Done> recover(Throwable failure, boolean endsWithReady) {
         life.checkpoint();
-        return session.step(session.transactions::settle).handle((_, earlier) -> {
-            Throwable first = earlier != null ? earlier : failure;
-            if (session.rerun.rewind(first)) {
-                return Done.DONE;
-            }
-            session.rerun.forget();
-            report(Backend.Severity.ERROR, first);
-            session.cluster.meters().errors().increment();
-            session.transactions.abort();
-            if (endsWithReady) {
-                session.readyForQuery();
-            } else {
-                skipping = true;
-                session.output.flush();
-            }
-            return Done.DONE;
-        });
+        return session.step(session.transactions::settle)
+                .handle((_, earlier) -> earlier != null ? earlier : failure)
+                .thenCompose(first -> session.rerun.outlastAbsence(first, session.rerun::isCommitAhead))
+                .thenApply(first -> {
+                    if (session.rerun.rewind(first)) {
+                        return Done.DONE;
+                    }
+                    session.rerun.forget();
+                    report(Backend.Severity.ERROR, first);
+                    session.cluster.meters().errors().increment();
+                    session.transactions.abort();
+                    if (endsWithReady) {
+                        session.readyForQuery();
+                    } else {
+                        skipping = true;
+                        session.output.flush();
+                    }
+                    return Done.DONE;
+                });
     }
 
     private void report(Backend.Severity severity, Throwable failure) {

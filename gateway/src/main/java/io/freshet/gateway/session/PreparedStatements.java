@@ -68,6 +68,12 @@ final class PreparedStatements {
         return statement != null && statement.mayWrite();
     }
 
+    boolean commits(String name) {
+        PreparedStatement prepared = byName.get(name);
+        CachedStatement statement = prepared == null ? null : prepared.statement();
+        return statement != null && statement.commits();
+    }
+
     /** Drops the unnamed statement, and gives what brings it back in place of any later one. */
     Runnable dropUnnamed() {
         PreparedStatement dropped = byName.get("");

@@ -6,6 +6,8 @@ import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.wire.Frontend;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ final class Rerun {
 
     private static final Pattern NO_WRITE = Pattern.compile(
             "\\s*(select|values|table|show|set|begin|commit|declare|fetch|close)\\b", Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern COMMIT = Pattern.compile("\\s*(commit|end)\\b", Pattern.CASE_INSENSITIVE);
 
     private final Session session;
     private final List<Frontend.Request> requests = new ArrayList<>();
@@ -120,9 +124,35 @@ final class Rerun {
         }
     }
 
+    /**
+     * Call it before {@link #rewind}. A moment that lacked a source is worth another try only once the source is back.
+     *
+     * @param commitFollows whether a COMMIT is among the statements that have arrived
+     * @return the failure, or what ended the wait for the source
+     */
+    CompletableFuture<Throwable> outlastAbsence(Throwable failure, BooleanSupplier commitFollows) {
+        String absent = session.transactions.absentSource();
+        if (absent == null
+                || !mayRewind(failure)
+                || (session.transactions.inBlock() && !commitFollows.getAsBoolean())) {
+            return CompletableFuture.completedFuture(failure);
+        }
+        return session.step(job -> session.transactions.awaitReturn(job, absent))
+                .handle((_, ended) -> ended != null ? ended : failure);
+    }
+
+    /** Whether a COMMIT is among the pipeline's messages that have arrived. */
+    boolean isCommitAhead() {
+        return session.inbox.upToSync().anyMatch(request -> switch (request) {
+            case Frontend.Parse parse -> COMMIT.matcher(parse.sql()).lookingAt();
+            case Frontend.Bind bind -> session.prepared.commits(bind.statement());
+            default -> false;
+        });
+    }
+
     /** If this is a conflict that the client needn't see, takes the session back to the mark, and says so. */
     boolean rewind(Throwable failure) {
-        if (!mayPass(failure) || !writes || !isPossible() || reruns == MAX_RERUNS) {
+        if (!mayRewind(failure)) {
             return false;
         }
         if (restart == null) {
@@ -137,6 +167,10 @@ final class Rerun {
         rewound = true;
         forget();
         return true;
+    }
+
+    private boolean mayRewind(Throwable failure) {
+        return mayPass(failure) && writes && isPossible() && reruns != MAX_RERUNS;
     }
 
     /** A source also refuses a plan that DDL has overtaken, though the statement may suit the new catalog. */

@@ -129,13 +129,19 @@ final class SimpleProtocol {
             }
             return session.step(job -> more ? run(job, invocations.get(index)) : session.transactions.sync(job))
                     .thenApply(_ -> more)
-                    .exceptionallyCompose(failure -> {
-                        if (!session.rerun.rewind(failure)) {
-                            return CompletableFuture.failedFuture(failure);
-                        }
-                        next[0] = transactionStart[0];
-                        return Futures.again();
-                    });
+                    .exceptionallyCompose(failure -> session.rerun
+                            .outlastAbsence(
+                                    failure,
+                                    () -> invocations.stream()
+                                            .skip(index)
+                                            .anyMatch(later -> later.statement().commits()))
+                            .thenCompose(outcome -> {
+                                if (!session.rerun.rewind(outcome)) {
+                                    return CompletableFuture.failedFuture(outcome);
+                                }
+                                next[0] = transactionStart[0];
+                                return Futures.again();
+                            }));
         });
     }
 

@@ -2,11 +2,16 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.runtime.Env;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The tries of one lone statement whose moments lacked a source. It waits out an election there, but not an outage. */
+/** The moments of one write that lacked a source. It waits out an election there, but not an outage. */
 final class Absences {
     private final Env env;
     private @Nullable String absent;
@@ -14,6 +19,17 @@ final class Absences {
 
     Absences(Env env) {
         this.env = env;
+    }
+
+    /** Takes moments until one has the source, or gives 57P03. */
+    static CompletableFuture<Done> awaitReturn(Cluster cluster, Job job, String source) {
+        Absences absences = new Absences(cluster.env());
+        return Futures.repeat(() -> {
+            absences.note(source);
+            return job.sleep(Snapshot.RETRY_DELAY)
+                    .thenCompose(_ -> job.await(cluster.controller().takeMoment()))
+                    .thenApply(moment -> !moment.frontier().has(source));
+        });
     }
 
     /**

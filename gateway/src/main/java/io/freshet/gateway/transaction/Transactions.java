@@ -200,6 +200,17 @@ public final class Transactions {
                 .thenCompose(_ -> outcome);
     }
 
+    /** The source that a moment of the open transaction has lacked, if that may write. */
+    public @Nullable String absentSource() {
+        return current == null || !current.writable() ? null : current.absent;
+    }
+
+    /** Waits for a source to come back, or gives 57P03. The open transaction, which has failed, holds up no writer meanwhile. */
+    public CompletableFuture<Done> awaitReturn(Job job, String source) {
+        current().sources().insist(Duration.ZERO);
+        return Absences.awaitReturn(cluster, job, source);
+    }
+
     /** Says how often the next transaction has conflicted already, or with zero that the open one is no such rerun any more. */
     public void expectRerun(int conflicts) {
         if (conflicts != reruns) {
