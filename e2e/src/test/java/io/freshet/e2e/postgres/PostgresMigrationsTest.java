@@ -269,12 +269,12 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     void aPreparedStatementThatTakesAnEnumOutlivesAWidenedColumn() throws SQLException {
         try (Following source = start(
                         "prepared_wider",
-                        "CREATE TYPE tier AS ENUM ('low'); CREATE TABLE t (id int PRIMARY KEY, tier tier)",
+                        "CREATE TYPE pace AS ENUM ('low'); CREATE TABLE t (id int PRIMARY KEY, pace pace)",
                         "INSERT INTO t VALUES (1, 'low')");
                 Connection session = Following.freshet().connect(1)) {
             source.read("TABLE prepared_wider.t");
-            Following.rows(session, "PREPARE above AS SELECT tier FROM prepared_wider.t WHERE id > $1 AND tier > $2");
-            source.write("ALTER TABLE t ALTER id TYPE bigint", "ALTER TYPE tier ADD VALUE 'none' BEFORE 'low'");
+            Following.rows(session, "PREPARE above AS SELECT pace FROM prepared_wider.t WHERE id > $1 AND pace > $2");
+            source.write("ALTER TABLE t ALTER id TYPE bigint", "ALTER TYPE pace ADD VALUE 'none' BEFORE 'low'");
             source.write("INSERT INTO t VALUES (2, 'none')");
             source.read("TABLE prepared_wider.t");
             assertThat(Following.rows(session, "EXECUTE above (0, 'none')")).containsExactly("low");
