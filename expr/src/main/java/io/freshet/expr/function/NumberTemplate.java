@@ -7,7 +7,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
-import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.ValueType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,7 +57,9 @@ final class NumberTemplate {
                                 .filter(symbols::contains)
                                 .count()
                         > 1;
-        if (signsClash || places.lastIndexOf('.') > wholePlaces) {
+        boolean hasTwoSigns =
+                tokens.stream().filter(t -> t.symbol().equals("S")).count() > 1;
+        if (signsClash || hasTwoSigns || places.lastIndexOf('.') > wholePlaces) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "a number's template has several points or signs");
         }
     }
@@ -82,14 +82,14 @@ final class NumberTemplate {
      * something of any text by rules of its own, so other text is refused rather than read differently.
      */
     Datum read(String text) {
-        Matcher number = inputPattern().matcher(text);
-        if (!number.matches()) {
+        NumberReading reading = new NumberReading(text, symbols, fractionPlaces);
+        tokens.forEach(token -> reading.take(token.symbol(), token.text().length()));
+        if (!inputPattern().matcher(text).matches() || !reading.fits(wholePlaces)) {
             throw text.chars().anyMatch(Ascii::isDigit)
                     ? SqlException.unsupported("to_number of text that doesn't fit its template")
                     : Errors.invalidSyntax("numeric", text);
         }
-        Datum value = ValueType.of(SqlType.NUMERIC).parse(text.replaceAll("[^0-9.]", ""));
-        return text.contains("-") ? Numerics.of(Numerics.decimal(value).negate()) : value;
+        return ValueType.of(SqlType.NUMERIC).parse(reading.number());
     }
 
     private Pattern inputPattern() {
@@ -138,15 +138,25 @@ final class NumberTemplate {
                         ? ordinal(token, cells, negative)
                         : decoration(token, negative, started);
                 out.append(compact && text.equals(" ") && !token.symbol().matches("L?") ? "" : text);
-            } else if (place < cells.length()) {
-                char cell = cells.charAt(place++);
+                continue;
+            }
+            if (place < cells.length()) {
+                char cell = cells.charAt(place);
                 out.append(!started && cell != ' ' ? leadingSign(negative, compact) : "");
                 started |= cell != ' ';
                 out.append(cell == ' ' && compact ? "" : cell);
-                out.append(place == cells.length() ? trailingSign(negative, compact) : "");
+            } else if (!compact || !cells.contains(".") || token.symbol().equals("0")) {
+                // PostgreSQL ends the text at a place that it has nothing for, so not even a sign follows.
+                break;
             }
+            out.append(++place == placesFor(magnitude) ? trailingSign(negative, compact) : "");
         }
         return out.toString();
+    }
+
+    /** A float may use fewer than the template has. */
+    private int placesFor(BigDecimal magnitude) {
+        return Math.min(places.length(), wholePlaces + 1 + magnitude.scale());
     }
 
     /** What goes in each place: a digit, the point, a blank, or # if the number is too large. */
@@ -154,8 +164,7 @@ final class NumberTemplate {
         String digits = magnitude.toPlainString();
         int missing = wholePlaces - (digits.contains(".") ? digits.indexOf('.') : digits.length());
         if (missing < 0) {
-            int length = Math.min(places.length(), wholePlaces + 1 + magnitude.scale());
-            return places.substring(0, length).replaceAll("\\d", "#");
+            return places.substring(0, placesFor(magnitude)).replaceAll("\\d", "#");
         }
         int firstZero = places.substring(0, wholePlaces).indexOf('0');
         int zeros = firstZero < 0 ? 0 : Math.max(0, missing - firstZero);
