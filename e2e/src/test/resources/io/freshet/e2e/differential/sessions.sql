@@ -116,4 +116,18 @@ SET TIME ZONE 'Asia/Tokyo'
 SELECT d < now(), d > timestamptz '-infinity', d::timestamp < now() FROM (VALUES (date '4714-11-24 BC'), ('2020-01-01')) t (d)
 SET TIME ZONE 'UTC'
 
+-- An abbreviation that has had several meanings counts days in its region
+SELECT date_trunc('day', timestamptz '2012-06-01 12:00+00', 'MSK')::text, date_add(timestamptz '2011-03-26 12:00+00', interval '1 day', 'MSK')::text
+SET TIME ZONE 'Europe/Dublin'
+SELECT date_trunc('day', timestamptz '2026-01-15 12:00+00', 'IST')::text, date_subtract(timestamptz '2026-06-15 12:00+00', interval '5 months', 'IST')::text
+SET TIME ZONE 'Europe/London'
+SELECT t::text FROM generate_series(timestamptz '2026-03-28 12:00+00', '2026-03-30 12:00+00', interval '1 day', 'BST') t
+SET TIME ZONE 'UTC'
+
+-- A number's template may pass over a digit, or end early
+SELECT to_number('1,234.56', 'FM9,999.99')::text, to_number('6,072', 'FM9,999')::text, to_number('1 050-', '9999 999MI')::text, to_number('1,234.56', '9,999.99')::text
+SELECT to_char(12.0, '990D "kg"'), to_char(-3, '9.MI'), to_char(-3, '9.S')
+SELECT to_char(61321::float4, '9.000S'), to_char(-2034::float4, '99 9909.000S'), to_char(-1.5, 'FM9.999S')
+SELECT to_char(1, 'S9S')
+
 DROP TABLE orders.field_kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers, orders.refs

@@ -69,7 +69,7 @@ public final class SetFunctions {
         library.strict("$generate_series(#, #, interval) #[]", TimeOperators.TIMESTAMPS, a -> timestamps(a, a.zone()));
         library.strict(
                 "$generate_series(timestamptz, timestamptz, interval, text) timestamptz[]",
-                a -> timestamps(a, TimeFunctions.zone(a, 3)));
+                a -> timestamps(a, TimeFunctions.calendar(a, 3)));
         library.strict(SERIES_BLOCKS.getFirst() + "(#, #, #) #[]", List.of("int4", "int8"), a -> blocks(a, 0));
         library.strict(SERIES_BLOCKS.getLast() + "(#, #, #) #[]", List.of("int4", "int8"), a -> blocks(a, BLOCK - 1));
     }

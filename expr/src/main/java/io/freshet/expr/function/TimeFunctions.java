@@ -71,11 +71,11 @@ final class TimeFunctions {
         for (String zone : List.of("", ", text")) {
             library.strict(
                     "date_add(timestamptz, interval" + zone + ") timestamptz",
-                    a -> Datum.of(plusIn(a.count() > 2 ? zone(a, 2) : a.zone(), a.word(0), a.interval(1))));
+                    a -> Datum.of(plusIn(a.count() > 2 ? calendar(a, 2) : a.zone(), a.word(0), a.interval(1))));
             library.strict(
                     "date_subtract(timestamptz, interval" + zone + ") timestamptz",
                     a -> Datum.of(plusIn(
-                            a.count() > 2 ? zone(a, 2) : a.zone(),
+                            a.count() > 2 ? calendar(a, 2) : a.zone(),
                             a.word(0),
                             a.interval(1).negate())));
         }
@@ -91,7 +91,11 @@ final class TimeFunctions {
                 "timezone(interval, timestamp) timestamptz", a -> Datum.of(Times.plusMicros(a.word(1), -offset(a))));
     }
 
-    static ZoneId zone(Arguments a, int index) {
+    static ZoneId calendar(Arguments a, int index) {
+        return a.remembered(a.text(index), name -> TimeZones.calendarNamed(name, a.zoneName()));
+    }
+
+    private static ZoneId zone(Arguments a, int index) {
         return a.remembered(a.text(index), name -> TimeZones.named(name, a.zoneName()));
     }
 

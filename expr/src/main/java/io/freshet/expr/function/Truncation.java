@@ -26,7 +26,7 @@ final class Truncation {
         library.strict("date_trunc(text, #) #", TimeOperators.TIMESTAMPS, a -> Datum.of(truncateInZone(a, a.zone())));
         library.strict(
                 "date_trunc(text, timestamptz, text) timestamptz",
-                a -> Datum.of(truncateInZone(a, TimeFunctions.zone(a, 2))));
+                a -> Datum.of(truncateInZone(a, TimeFunctions.calendar(a, 2))));
         library.strict(
                 "date_trunc(text, interval) interval", a -> truncateInterval(a).toDatum());
         library.strict(

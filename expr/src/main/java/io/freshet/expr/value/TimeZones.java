@@ -44,6 +44,17 @@ public final class TimeZones {
         return abbreviation != null ? abbreviation.zone : fullyNamed(name);
     }
 
+    /** As {@link #named}, for counting days: an abbreviation that has had several meanings stands for its whole region. */
+    public static ZoneId calendarNamed(String name, @Nullable String session) {
+        String word = Ascii.lower(name);
+        if (session != null && SessionZones.meaning(word, session) != null) {
+            ZoneId region = SessionZones.named(session);
+            return ZoneAbbreviations.hasChanged(word, region) ? region : named(name, session);
+        }
+        List<String> entry = ABBREVIATIONS.get(word);
+        return entry != null && entry.get(1).contains("/") ? fullyNamed(entry.get(1)) : named(name, session);
+    }
+
     /** IANA's name for the release of the rules, such as 2026c. */
     public static String rulesVersion() {
         return TimeZone.getTZDataVersion();

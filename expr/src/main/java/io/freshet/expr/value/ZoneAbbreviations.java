@@ -9,8 +9,10 @@ import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,10 @@ final class ZoneAbbreviations {
     private static final long LAST_MILLIS =
             Instant.parse("2040-01-01T00:00:00Z").toEpochMilli();
 
-    private static final Map<ZoneId, Map<String, ZoneId>> MEANINGS = new ConcurrentHashMap<>();
+    private static final Map<ZoneId, Meanings> MEANINGS = new ConcurrentHashMap<>();
+
+    /** @param changed the words that have stood for two offsets, or for both standard and summer time */
+    private record Meanings(Map<String, ZoneId> zones, Set<String> changed) {}
 
     private ZoneAbbreviations() {}
 
@@ -42,12 +47,23 @@ final class ZoneAbbreviations {
 
     /** What a word in lower case means at each time, if it is one of a zone's abbreviations: what it last meant, or else first will. */
     static @Nullable ZoneId meaning(String word, ZoneId zone) {
-        return zone instanceof ZoneOffset
-                ? null
-                : MEANINGS.computeIfAbsent(zone, ZoneAbbreviations::meanings).get(word);
+        return of(zone).zones().get(word);
     }
 
-    private static Map<String, ZoneId> meanings(ZoneId region) {
+    /** Whether a word in lower case has meant several things in a zone. */
+    static boolean hasChanged(String word, ZoneId zone) {
+        return of(zone).changed().contains(word);
+    }
+
+    private static Meanings of(ZoneId zone) {
+        return zone instanceof ZoneOffset
+                ? new Meanings(Map.of(), Set.of())
+                : MEANINGS.computeIfAbsent(zone, ZoneAbbreviations::meanings);
+    }
+
+    private static Meanings meanings(ZoneId region) {
+        Map<String, Boolean> wasStandard = new HashMap<>();
+        Set<String> changed = new HashSet<>();
         Map<String, ZoneOffset> latest = new HashMap<>();
         Map<String, List<ZoneOffsetTransition>> changes = new HashMap<>();
         DateTimeZone rules = rulesOf(region);
@@ -60,6 +76,10 @@ final class ZoneAbbreviations {
                         .add(ZoneOffsetTransition.of(
                                 LocalDateTime.ofInstant(Instant.ofEpochMilli(at), before), before, offset));
             }
+            boolean isStandard = rules.isStandardOffset(at);
+            if (wasStandard.computeIfAbsent(word, _ -> isStandard) != isStandard) {
+                changed.add(word);
+            }
             long next = rules.nextTransition(at);
             at = next == at ? LAST_MILLIS : next;
         }
@@ -71,7 +91,8 @@ final class ZoneAbbreviations {
                     ZoneDatabase.ofAbbreviation(
                             region, word, ZoneRules.of(first, first, transitions, transitions, List.of())));
         });
-        return meanings;
+        changed.addAll(changes.keySet());
+        return new Meanings(meanings, changed);
     }
 
     private static @Nullable DateTimeZone rulesOf(ZoneId region) {

@@ -1,0 +1,16 @@
+# An abbreviation with several meanings counted days at one offset
+
+**How it showed.** A tester of clients left it as a lead. With the session in Dublin, `date_trunc('day', timestamptz '2026-01-15 12:00+00', 'IST')` gave 23:00 on the day before, where PostgreSQL gives midnight.
+`date_add`, `date_subtract` and `generate_series` with a zone differed likewise.
+
+**Cause.** If an abbreviation has stood for two offsets, or for both standard and summer time, these functions of PostgreSQL use its whole region. Freshet used the abbreviation's own offset, as is right for `AT TIME ZONE`.
+
+**Fix.** They ask `TimeZones.calendarNamed`, which gives the region for such a word.
+
+**Test.** `sessions.sql`, which `SessionsTest` sends to both servers, and `bugs/sql/changing-abbreviation-counts-days-at-one-offset.sql`, in which two statements differed before.
+
+**Cost.** None that was measured.
+
+**What remains.** Of 1,093 combinations of a zone and a word, 33 still differ. They look like differences between the two servers' zone data: zones that one of them links to another, `GMT` in Dublin,
+`WAT` in Windhoek, `WET` and `WEST` in Luxembourg, and `ChST`. Joda's data, which has the abbreviations, keeps neither the separate histories nor negative daylight saving, so it can't tell these cases.
+`bugs/sql/abbreviation-follows-other-zone-data.sql` shows the one in Dublin.
