@@ -14,7 +14,7 @@ On 17.10 and 18.6, such an owner's plain, schema-only, data-only, clean and cust
 
 **What remains.** The grants, and so the 2BP01, stay in two cases.
 
-- Before version 18, `pg_dump` reads the sequence by name, which takes `USAGE` on the schema.
+- Before version 18, `pg_dump` reads the sequence by name, which takes `USAGE` on the schema (`hold-keeps-a-former-owner-before-postgres-18`).
 - A gate that is a table stays one until `REMOVE HOLD`. Replacing it takes the strongest lock, and a new gate with another owner than the triggers' functions would fail the application's commits.
 
 **Considered, and not built.**
