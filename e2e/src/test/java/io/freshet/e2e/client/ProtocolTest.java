@@ -144,6 +144,19 @@ class ProtocolTest {
                                 .sync()
                                 .await("Z")),
                 script(
+                        "a write's tag counts the rows of each Execute",
+                        w -> w.run("UPDATE orders.wire SET note = 'x' RETURNING note")
+                                .execute("", 0)
+                                .run("INSERT INTO orders.wire SELECT id + 10 FROM orders.wire RETURNING note")
+                                .execute("", 0)
+                                .parse("", "DELETE FROM orders.wire WHERE id < 10 RETURNING note")
+                                .bind("", "")
+                                .execute("", 2)
+                                .execute("", 2)
+                                .execute("", 2)
+                                .sync()
+                                .await("Z")),
+                script(
                         "savepoints in a pipeline",
                         w -> w.run("BEGIN")
                                 .run(INSERT, "7")

@@ -71,11 +71,15 @@ final class Writes {
         });
     }
 
+    /** As in PostgreSQL, the tag of a write that returns rows counts those that one Execute has sent. */
     private static Result result(Bound.Modification statement, Write write, long count, List<RowBatch> returned) {
-        String tag = tag(write, count);
         return statement.returned().isEmpty()
-                ? new Result.Tag(tag)
-                : new Result.Rows(statement.returned(), Formats.TEXT, new RowCursor(RowSource.of(returned)), _ -> tag);
+                ? new Result.Tag(tag(write, count))
+                : new Result.Rows(
+                        statement.returned(),
+                        Formats.TEXT,
+                        new RowCursor(RowSource.of(returned)),
+                        sent -> tag(write, sent));
     }
 
     private static List<RowBatch> returned(List<Effect> effects) {
