@@ -52,6 +52,23 @@ class TransactionsTest {
     }
 
     @Test
+    void anErrorBringsBackTheSettingsOfTheLatestSavepoint() throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run("BEGIN", "SET application_name = 'block'", "SAVEPOINT a", "SET application_name = 'a'");
+            client.run("SAVEPOINT b", "SET LOCAL application_name = 'b'");
+            assertThat(client.error("SELECT 1 / 0")).isEqualTo("22012");
+            assertThat(client.reported("application_name")).isEqualTo("a");
+
+            client.run("ROLLBACK TO b", "RELEASE b");
+            assertThat(client.error("SELECT 1 / 0")).isEqualTo("22012");
+            assertThat(client.reported("application_name")).isEqualTo("block");
+
+            client.run("ROLLBACK TO a", "COMMIT");
+            assertThat(client.value("SHOW application_name")).isEqualTo("block");
+        }
+    }
+
+    @Test
     void aReadThatCannotBeAnsweredYetWaitsForTheTimeout() throws SQLException {
         try (Client client = Client.of(1)) {
             client.run("SET freshet.min_frontier = 'orders:999999999'", "SET statement_timeout = 200");

@@ -13,7 +13,7 @@ final class Savepoints {
     private static final int BYTES_PER_SAVEPOINT = 512;
 
     /** @param bytes what it and those before it keep alive */
-    private record Savepoint(String name, long bytes, Runnable onEnd, Runnable undo) {}
+    private record Savepoint(String name, long bytes, Runnable onEnd, Runnable onError, Runnable undo) {}
 
     private final List<Savepoint> oldestFirst = new ArrayList<>(0);
     private final Claim memory = new Claim();
@@ -27,11 +27,12 @@ final class Savepoints {
 
     /**
      * Sets one. {@code onEnd} runs on a release and on a rollback, and {@code undo} only on a rollback.
+     * {@code onError} runs when a statement fails while this is the latest.
      *
      * @param newBytes what it keeps alive that the last one to be set did not
      * @param allBytes the most that it can keep alive
      */
-    void add(String name, long newBytes, long allBytes, Runnable onEnd, Runnable undo) {
+    void add(String name, long newBytes, long allBytes, Runnable onEnd, Runnable onError, Runnable undo) {
         if (oldestFirst.size() == MAX_SAVEPOINTS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -42,7 +43,7 @@ final class Savepoints {
         inherited = own;
         memory.resize(bytes);
         inherited = 0;
-        oldestFirst.add(new Savepoint(name, bytes, onEnd, undo));
+        oldestFirst.add(new Savepoint(name, bytes, onEnd, onError, undo));
     }
 
     /** Forgets the savepoint and all later ones. */
@@ -57,6 +58,11 @@ final class Savepoints {
         forgetFrom(find(name) + 1);
         oldestFirst.getLast().onEnd.run();
         return oldestFirst.getLast().undo;
+    }
+
+    /** Tells the latest that a statement has failed. There must be one. */
+    void noteError() {
+        oldestFirst.getLast().onError.run();
     }
 
     void close() {

@@ -242,7 +242,7 @@ public final class Transactions {
         Runnable undoWork = current().undo();
         Runnable undoSettings = settings.undo();
         savepoints.add(
-                name, settings.takeNewBytes(), settings.mostBytes(), current().undoModes(), () -> {
+                name, settings.takeNewBytes(), settings.mostBytes(), current().undoModes(), undoSettings, () -> {
                     undoWork.run();
                     undoSettings.run();
                     undoSession.run();
@@ -273,10 +273,14 @@ public final class Transactions {
         return current().savepoints;
     }
 
-    /** After an error a block refuses everything but a rollback. Its work is kept only if it has a savepoint. */
+    /**
+     * After an error a block refuses everything but a rollback. Its work is kept only if it has a savepoint. As in
+     * PostgreSQL, the settings go back to the latest one's at once.
+     */
     public void abort() {
         if (current != null && !current.savepoints.isEmpty()) {
             failed = true;
+            current.savepoints.noteError();
         } else {
             loseWork();
         }
