@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class Backup {
     private static final int ATTEMPTS = 10;
 
-    /** What a backup holds. */
-    public record Summary(long rows, int tables, int views, Frontier frontier) {}
+    /**
+     * What a backup holds.
+     *
+     * @param skippedShards those that it has no copy of because they could not spare a voter
+     */
+    public record Summary(long rows, int tables, int views, Frontier frontier, List<Integer> skippedShards) {}
 
     private Backup() {}
 
@@ -55,11 +60,14 @@ public final class Backup {
         for (String source : config.sources()) {
             rows += dump(admin, source, manifest, backup);
         }
+        List<Integer> skipped = new ArrayList<>();
         for (int shard : config.shardMap().shards()) {
             // Views can be computed again, so a backup does without a shard whose voters are not at hand.
             if (cluster.isRunning() && cluster.holds(config.storeVoters(shard))) {
                 try (FileChannel _ = cluster.folder().lockForCopy()) {
-                    copyShard(cluster, admin, shard, backup);
+                    if (!copyShard(cluster, admin, shard, backup)) {
+                        skipped.add(shard);
+                    }
                 }
             }
         }
@@ -69,7 +77,8 @@ public final class Backup {
                 rows,
                 manifest.catalog().tables().size(),
                 manifest.catalog().views().size(),
-                manifest.frontier());
+                manifest.frontier(),
+                skipped);
     }
 
     /** A moment of every built-in source, and the catalog as it was then. */
@@ -104,17 +113,24 @@ public final class Backup {
         return status != null && status.ready() && !status.leader();
     }
 
-    /** A paused follower's files are what a crash would leave, and its shard goes on without it. */
-    private static void copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup)
+    /**
+     * A paused follower's files are what a crash would leave, and its shard goes on without it.
+     *
+     * @return false if the shard would not go on, and so nothing was copied
+     */
+    private static boolean copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup)
             throws IOException {
         Map<String, NodeStatus> statuses = admin.statuses();
         List<String> followers = admin.config().storeVoters(shard).stream()
                 .filter(voter -> isReadyFollower(statuses.get(voter)))
                 .toList();
-        require(followers.size() >= 2, "store shard " + shard + " can't spare a voter to copy: start all three first");
+        if (followers.size() < 2) {
+            return false;
+        }
         String voter = followers.getFirst();
         try (NodeProcesses.Pause _ = cluster.processes().pause(voter)) {
             FileTrees.copy(cluster.folder().nodeFolder(voter).toRealPath(), backup.shardFolder(shard));
         }
+        return true;
     }
 }

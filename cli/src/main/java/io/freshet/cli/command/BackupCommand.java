@@ -20,5 +20,10 @@ final class BackupCommand extends ClusterCommand {
                         saved.tables(),
                         saved.views(),
                         saved.frontier().positions().length == 0 ? "." : ", at " + saved.frontier());
+        for (int shard : saved.skippedShards()) {
+            out().printf(
+                            "Store shard %d can't spare a voter to copy, so a restore will compute its views again.%n",
+                            shard);
+        }
     }
 }

@@ -53,6 +53,7 @@ class BackupTest {
                     .containsExactly("13.50", "shop:2");
 
             twoBackupsTakeTurnsAtAVoter(cluster);
+            aBackupDoesWithoutAShardThatLacksAVoter(cluster);
             aVoterStartsThoughItsFileHasMissedARestore(cluster, backup);
 
             cluster.freshet("down").succeeded();
@@ -117,6 +118,16 @@ class BackupTest {
             assertThat(backups).as("the backups, while a voter is being copied").noneMatch(CompletableFuture::isDone);
         }
         backups.forEach(backup -> assertThat(backup.join().succeeded()).contains("4 rows"));
+    }
+
+    private void aBackupDoesWithoutAShardThatLacksAVoter(TestCluster cluster) {
+        Path backup = scratch.resolve("without");
+        cluster.kill("store-1-1");
+        assertThat(cluster.freshet("backup", "--to", backup).succeeded())
+                .contains("4 rows", "Store shard 1 can't spare a voter");
+
+        cluster.freshet("restore", "--from", backup).succeeded();
+        assertThat(cluster.psql("SELECT * FROM total").succeeded()).isEqualTo("13.50");
     }
 
     private static long waitersFor(String inode) {
