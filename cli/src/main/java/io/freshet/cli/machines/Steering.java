@@ -15,6 +15,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.runtime.real.Durably;
+import io.freshet.runtime.roll.Heard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ public final class Steering implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofHours(1);
 
     private static final Duration REMINDER = Duration.ofSeconds(10);
+    private static final Duration ROLL_PATIENCE = Duration.ofSeconds(1);
 
     /** Clients that come straight back can't hold a restart up for more rounds than this. */
     private static final int MOST_ROUNDS = 30;
@@ -184,11 +186,37 @@ public final class Steering implements AutoCloseable {
         admin.close();
     }
 
+    /** Returns when the nodes that stay can do without these. The controller sees to that for workers and shards. */
+    void awaitStandIns(List<String> leaving) {
+        awaitOtherReplicas(leaving);
+        awaitAnotherGateway(leaving);
+    }
+
+    /** If none is to stay, the controller refuses the drain. */
+    private void awaitAnotherGateway(List<String> leaving) {
+        List<String> staying = new ArrayList<>(gateways());
+        if (staying.removeAll(leaving) && !staying.isEmpty()) {
+            await(() -> anyServes(staying)
+                    ? Optional.empty()
+                    : Optional.of("a gateway that stays to serve: " + describe(staying)));
+        }
+    }
+
+    /** A gateway that is cut off stays ready, but its heartbeats stop. */
+    private boolean anyServes(List<String> gateways) {
+        long asked = System.nanoTime();
+        Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
+        return admin.reports(gateways).entrySet().stream().anyMatch(report -> {
+            Heard last = roll.get(report.getKey());
+            return report.getValue().status().ready() && (last == null || !last.isOverdue(asked));
+        });
+    }
+
     /**
      * A replica leaves after a few seconds, and its kept log with it. So those that stay must have got as far already.
      * Being ready doesn't show that, since one that is cut off stays ready.
      */
-    private void awaitStandIns(List<String> leaving) {
+    private void awaitOtherReplicas(List<String> leaving) {
         ClusterConfig config = admin.config();
         for (NodeSpec replica : config.active(Role.REPLICA)) {
             if (leaving.contains(replica.name())) {

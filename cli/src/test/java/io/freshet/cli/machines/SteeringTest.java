@@ -32,20 +32,40 @@ class SteeringTest {
         try (Admin admin = new Admin(config);
                 Steering steering = new Steering(LocalCluster.open(dir), _ -> {})) {
             CompletableFuture<Void> restarted;
-            try (NodeProcess _ = start(config)) {
+            try (NodeProcess _ = start(config, NODE)) {
                 steering.awaitReady(List.of(NODE), Map.of());
                 Map<String, Long> earlier = admin.client().starts(List.of(NODE));
                 restarted = CompletableFuture.runAsync(() -> steering.awaitReady(List.of(NODE), earlier));
                 assertThat(restarted.copy()).failsWithin(Duration.ofSeconds(1));
             }
-            try (NodeProcess _ = start(config)) {
+            try (NodeProcess _ = start(config, NODE)) {
                 assertThat(restarted).succeedsWithin(Duration.ofMinutes(1));
             }
         }
     }
 
-    private NodeProcess start(ClusterConfig config) throws IOException {
+    @Test
+    void aGatewayLeavesOnlyOnceAnotherServes() throws IOException {
+        ClusterConfig config = ClusterConfig.of(
+                List.of(NodeSpec.controller(1, "127.0.0.1", ReservedPorts.next()), gateway(1), gateway(2), gateway(3)));
+        config.save(dir.resolve(ClusterConfig.FILE_NAME));
+        try (NodeProcess _ = start(config, "gateway-3");
+                Steering steering = new Steering(LocalCluster.open(dir), _ -> {})) {
+            CompletableFuture<Void> mayLeave =
+                    CompletableFuture.runAsync(() -> steering.awaitStandIns(List.of("gateway-3")));
+            assertThat(mayLeave.copy()).failsWithin(Duration.ofSeconds(2));
+            try (NodeProcess _ = start(config, "gateway-2")) {
+                assertThat(mayLeave).succeedsWithin(Duration.ofMinutes(1));
+            }
+        }
+    }
+
+    private static NodeSpec gateway(int number) {
+        return NodeSpec.gateway(number, "127.0.0.1", ReservedPorts.next(), ReservedPorts.next(), ReservedPorts.next());
+    }
+
+    private NodeProcess start(ClusterConfig config, String node) throws IOException {
         return NodeProcess.start(
-                config, NODE, dir.resolve(NODE), _ -> () -> new NodeStatus(true, false, 0, ""), _ -> {});
+                config, node, dir.resolve(node), _ -> () -> new NodeStatus(true, false, 0, ""), _ -> {});
     }
 }
