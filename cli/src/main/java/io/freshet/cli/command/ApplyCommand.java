@@ -47,11 +47,11 @@ final class ApplyCommand extends ClusterCommand {
             ClusterConfig now = steering.refresh();
             ClusterConfig refreshed = cluster().config();
             Blueprint layout = size.over(Objects.requireNonNullElseGet(refreshed.layout(), () -> Placer.layoutOf(now)));
-            Placer.change(layout, now);
+            Placer.change(layout, now, size.replicas());
             if (written != null) {
                 refreshed.withLayout(layout).save(cluster.folder().configFile());
             }
-            steering.apply(layout);
+            steering.apply(layout, size.replicas());
         }
         out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());
     }

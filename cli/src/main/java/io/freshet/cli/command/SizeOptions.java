@@ -1,5 +1,6 @@
 package io.freshet.cli.command;
 
+import io.freshet.cli.machines.Placer;
 import io.freshet.runtime.config.Blueprint;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ final class SizeOptions {
 
     @Option(names = "--replicas", paramLabel = "N", description = "How many replicas each source has.")
     private @Nullable Integer replicas;
+
+    /** Who asks only for other kinds of node doesn't want a drained replica back. */
+    Placer.Replicas replicas() {
+        boolean onlyOthers = replicas == null && (workers != null || gateways != null || shards != null);
+        return onlyOthers ? Placer.Replicas.AS_THEY_ARE : Placer.Replicas.EVEN;
+    }
 
     /** The layout with the numbers that were given. */
     Blueprint over(Blueprint usual) {

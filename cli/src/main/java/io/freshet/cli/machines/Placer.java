@@ -41,6 +41,14 @@ public final class Placer {
     private final List<NodeSpec> joining = new ArrayList<>();
     private final List<String> draining = new ArrayList<>();
 
+    /** A layout has one number of replicas, but a drain can leave one source with fewer than the others. */
+    public enum Replicas {
+        /** Each source gets the layout's number. */
+        EVEN,
+        /** Each source keeps its own number, unless the layout's has been changed. */
+        AS_THEY_ARE
+    }
+
     /** A machine and what it has so far. */
     private static final class Seat {
         final Host host;
@@ -72,13 +80,18 @@ public final class Placer {
         placer.addVoters(number -> NodeSpec.capture(number, NOWHERE, 1));
 
         ShardMap.shardsOf(listed).forEach(placer::addShard);
-        placer.resize();
+        placer.resize(Replicas.EVEN);
         require(placer.draining.isEmpty(), "the layout has no room for " + String.join(", ", placer.draining));
         return Stream.concat(listed.stream(), placer.joining.stream()).toList();
     }
 
     /** The change to a running cluster. It is empty if the cluster matches the layout, or will once it has drained. */
     public static Membership.Change change(Blueprint layout, ClusterConfig config) {
+        return change(layout, config, Replicas.EVEN);
+    }
+
+    /** The same, with a choice for the sources that have fewer replicas than the others. */
+    public static Membership.Change change(Blueprint layout, ClusterConfig config, Replicas replicas) {
         require(layout.sources().equals(config.foundingSources()), "a cluster's built-in sources can't be changed");
         Placer placer = new Placer(layout, config.nodes());
         for (NodeSpec node : config.nodes()) {
@@ -87,7 +100,7 @@ public final class Placer {
                     node.name() + " is on " + node.host()
                             + ", which the layout lacks: move it with freshet replace first");
         }
-        placer.resize();
+        placer.resize(replicas);
         return new Membership.Change(placer.joining, placer.draining, List.of(), 0);
     }
 
@@ -113,10 +126,16 @@ public final class Placer {
                         : gateways.stream().mapToInt(NodeSpec::sqlPort).min().orElse(1));
     }
 
-    private void resize() {
+    private void resize(Replicas replicas) {
         resizeStore();
+        boolean asTheyAre = replicas == Replicas.AS_THEY_ARE
+                && layout.replicas() == NodeCounts.of(members).replicas();
         for (String source : layout.sources()) {
-            resize(layout.replicas(), number -> NodeSpec.replica(source, number, NOWHERE, 1));
+            List<NodeSpec> own = members.stream()
+                    .filter(node -> source.equals(node.source()))
+                    .toList();
+            int wanted = asTheyAre ? NodeCounts.of(own).replicas() : layout.replicas();
+            resize(wanted, number -> NodeSpec.replica(source, number, NOWHERE, 1));
         }
         resize(layout.gateways(), number -> NodeSpec.gateway(number, NOWHERE, 1, 0, 0));
         resize(layout.workers(), number -> NodeSpec.worker(number, NOWHERE, 1));

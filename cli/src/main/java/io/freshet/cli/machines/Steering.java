@@ -64,12 +64,17 @@ public final class Steering implements AutoCloseable {
 
     /** The new nodes catch up before any old one starts to drain. */
     public void apply(Blueprint layout) throws IOException {
+        apply(layout, Placer.Replicas.EVEN);
+    }
+
+    /** The same, with a choice for the sources that have fewer replicas than the others. */
+    public void apply(Blueprint layout, Placer.Replicas replicas) throws IOException {
         ClusterConfig now = refresh();
         require(
                 !ClusterFolder.awaitsGateways(now)
                         || (Files.exists(folder.loadedMark()) && !Files.exists(folder.unfinishedMark())),
                 "this cluster is a restore that has not finished: run that command again");
-        Membership.Change change = Placer.change(layout, now);
+        Membership.Change change = Placer.change(layout, now, replicas);
         if (!change.join().isEmpty()) {
             progress.accept("Joining: "
                     + describe(change.join().stream().map(NodeSpec::name).toList()));

@@ -112,6 +112,20 @@ class PlacerTest {
     }
 
     @Test
+    void aDrainedReplicaReturnsOnlyIfReplicasAreAskedFor() {
+        ClusterConfig whole = found(layout("m[1-3]", 1, 3));
+        ClusterConfig config = whole.with(whole.membership().apply(Membership.Change.removing(List.of("orders-r2"))));
+        Blueprint bigger = layout("m[1-3]", 1, 4);
+        Blueprint edited = new Blueprint(bigger.machines(), SOURCES, 4, 1, 3, 3, 6543);
+
+        assertThat(Placer.change(bigger, config, Placer.Replicas.AS_THEY_ARE).join())
+                .map(NodeSpec::name)
+                .containsExactly("worker-4");
+        assertThat(Placer.change(bigger, config).join()).map(NodeSpec::name).containsExactly("orders-r2", "worker-4");
+        assertThat(Placer.change(edited, config, Placer.Replicas.AS_THEY_ARE)).isEqualTo(Placer.change(edited, config));
+    }
+
+    @Test
     void saysWhatIsWrongWithAListOfHosts() {
         assertThatThrownBy(() -> found(layout("m[1-3],m2", 1, 2))).hasMessage("the machine m2 is listed twice");
         assertThatThrownBy(() -> found(layout("m[3-1]", 1, 2))).hasMessageContaining("runs backward");
