@@ -92,6 +92,20 @@ class DdlAndMomentsSimulationTest {
         assertThat(reader.run("TABLE price").value()).isEqualTo("5");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"RELEASE s", "ROLLBACK TO s"})
+    void aMomentEndsWithTheSavepointThatWasReadOnly(String end) {
+        String readOnly = "SAVEPOINT s; SET TRANSACTION READ ONLY; TABLE price";
+        load("CREATE " + PRICE.formatted(1));
+        load("TABLE price");
+        assertThat(reader.run("BEGIN; " + readOnly).value()).isEqualTo("5");
+        load("CREATE OR REPLACE " + PRICE.formatted(2));
+        assertThat(reader.run("TABLE price").value()).isEqualTo("5");
+        assertThat(reader.run(end + "; TABLE price").value()).isEqualTo("10");
+        load("UPDATE a.loaded SET v = 6");
+        assertThat(reader.run(readOnly).value()).isEqualTo("12");
+    }
+
     private void load(String sql) {
         assertThat(loader.run(sql).state()).isNull();
     }

@@ -124,6 +124,11 @@ public final class Transaction implements ReadScope {
     private void adopt(TransactionModes modes) {
         isolation = Check.notNull(modes.isolation(), "the isolation level");
         readOnly = Boolean.TRUE.equals(modes.readOnly());
+        if (snapshot != null && !isRepeatable()) {
+            // READ ONLY has ended with its savepoint, so each statement sees the latest again.
+            snapshot.close();
+            snapshot = null;
+        }
         showModes();
     }
 
