@@ -106,6 +106,22 @@ class DdlAndMomentsSimulationTest {
         assertThat(reader.run(readOnly).value()).isEqualTo("12");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE a.vacant; CREATE TABLE a.vacant (id int PRIMARY KEY)",
+                "ALTER TABLE a.loaded DROP COLUMN v, ADD COLUMN v int DEFAULT 7"
+            })
+    void aLongBlockDoesNotReadOnPastADropOfWhatItRead(String migration) {
+        load("CREATE TABLE a.vacant (id int PRIMARY KEY)");
+        String reads = "SELECT id FROM a.loaded WHERE id = 1; ".repeat(10);
+        assertThat(reader.run("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE a.vacant; " + reads + SUM)
+                        .value())
+                .isEqualTo("5");
+        load(migration);
+        assertThat(reader.run("SELECT count(*) FROM a.loaded").state()).isEqualTo("40001");
+    }
+
     private void load(String sql) {
         assertThat(loader.run(sql).state()).isNull();
     }

@@ -85,7 +85,7 @@ final class TableWork {
         return refusalOf(statement.used());
     }
 
-    /** Why the statements so far can't be committed, if DDL has voided one since it ran. */
+    /** Why the statements so far no longer count, if DDL has voided one since it ran. */
     @Nullable
     SqlError refusalOfPast() {
         return used == null ? null : refusalOf(used);

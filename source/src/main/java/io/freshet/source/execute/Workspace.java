@@ -117,11 +117,11 @@ public final class Workspace {
 
     /**
      * Why the transaction can't go on, if it inserted rows without a column that has since been added as NOT NULL, or
-     * if it {@code commits} and has used a table or a column that has since been dropped.
+     * if its answer {@code vouches} for its past, and it has used a table or a column that has since been dropped.
      */
-    public @Nullable SqlError refusalAfterDdl(boolean commits) {
+    public @Nullable SqlError refusalAfterDdl(boolean vouches) {
         for (TableWork work : tables) {
-            SqlError refusal = commits ? work.refusalOfPast() : null;
+            SqlError refusal = vouches ? work.refusalOfPast() : null;
             refusal = refusal == null ? work.refusalOfInserts() : refusal;
             if (refusal != null) {
                 return refusal;

@@ -166,7 +166,9 @@ final class Committer {
 
     private @Nullable SqlError refusalOf(Submission submission, Job job) {
         SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
-        return error == null ? job.workspace().refusalAfterDdl(submission.commitsWrites()) : error;
+        // A source that is only read gets no commit, so a read's answer must vouch for the earlier ones too.
+        boolean vouches = submission.commitsWrites() || submission.reads();
+        return error == null ? job.workspace().refusalAfterDdl(vouches) : error;
     }
 
     private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
