@@ -122,6 +122,20 @@ class DdlAndMomentsSimulationTest {
         assertThat(reader.run("SELECT count(*) FROM a.loaded").state()).isEqualTo("40001");
     }
 
+    @Test
+    void aViewThatAMigrationMadeAgainIsAConflict() {
+        load("CREATE " + PRICE.formatted(1) + "; CREATE MATERIALIZED VIEW echo AS TABLE price");
+        load("TABLE echo");
+        assertThat(reader.run("BEGIN READ ONLY; TABLE price; SAVEPOINT s").value())
+                .isEqualTo("5");
+        load("BEGIN; CREATE OR REPLACE MATERIALIZED VIEW price AS SELECT sum(id) * 2 AS amount FROM a.loaded;"
+                + " ALTER TABLE a.loaded DROP COLUMN v; COMMIT");
+        load("TABLE price; TABLE echo");
+        assertThat(reader.run("TABLE price").state()).isEqualTo("40001");
+        assertThat(reader.run("ROLLBACK TO s; TABLE echo").state()).isEqualTo("40001");
+        assertThat(reader.run("ROLLBACK; BEGIN READ ONLY; TABLE echo").value()).isEqualTo("2");
+    }
+
     private void load(String sql) {
         assertThat(loader.run(sql).state()).isNull();
     }

@@ -48,15 +48,16 @@ public final class Snapshot implements AutoCloseable {
     record Pinned(Moment moment, Pin pin, Catalog before, Catalog after) {
         /**
          * A view that was made since has a version at the moment's frontier if its sources have been quiet. Its name may have
-         * meant another view, or it may read definitions that don't count at the moment.
+         * meant another view, or it may read definitions that don't count at the moment. This goes by definition, since a
+         * migration makes a view again under the same relation, and with no switch.
          */
         void requireExisted(ViewDef view, Catalog current) {
-            if (after.viewOfRelation(view.relation()).isEmpty()) {
-                throw current.viewOfRelation(view.relation()).isEmpty()
+            if (after.view(view.id()).isEmpty()) {
+                throw current.view(view.id()).isEmpty()
                         ? new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + view.name() + "\" was dropped")
                         : madeLater(view);
             }
-            if (before.viewOfRelation(view.relation()).isEmpty()
+            if (before.view(view.id()).isEmpty()
                     && current.withDependencies(List.of(view)).stream()
                             .anyMatch(input -> input.id() != view.id() && input.switchSeq() >= moment.seq())) {
                 throw madeLater(view);
