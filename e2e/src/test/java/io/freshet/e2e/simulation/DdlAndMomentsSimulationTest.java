@@ -136,6 +136,29 @@ class DdlAndMomentsSimulationTest {
         assertThat(reader.run("ROLLBACK; BEGIN READ ONLY; TABLE echo").value()).isEqualTo("2");
     }
 
+    @Test
+    void aNewColumnThatWasMadeAgainIsAConflict() {
+        reader.run("BEGIN READ ONLY; " + SUM);
+        load("ALTER TABLE a.loaded ADD COLUMN w int DEFAULT 1");
+        assertThat(reader.run("SELECT w FROM a.loaded").value()).isEqualTo("1");
+        load("ALTER TABLE a.loaded DROP COLUMN w, ADD COLUMN w int DEFAULT 2");
+        assertThat(reader.run(SUM).value()).isEqualTo("5");
+        assertThat(reader.run("SELECT w FROM a.loaded").state()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE a.loaded; " + MAKE,
+                "ALTER TABLE a.loaded DROP COLUMN v; ALTER TABLE a.loaded ADD COLUMN v int DEFAULT 5"
+            })
+    void whatABlockItselfMakesAgainIsNoConflict(String migration) {
+        String reads = (SUM + "; ").repeat(10);
+        SqlClient.Answer answer =
+                reader.run("BEGIN ISOLATION LEVEL SERIALIZABLE; " + reads + migration + "; " + reads + "COMMIT");
+        assertThat(answer).isEqualTo(new SqlClient.Answer(null, "", "5"));
+    }
+
     private void load(String sql) {
         assertThat(loader.run(sql).state()).isNull();
     }

@@ -159,10 +159,26 @@ final class InputReader {
 
     /** Holds the answers back until they are known to agree with the transaction's earlier ones from the same sources. */
     private CompletableFuture<List<Answer>> requireOneState(List<Answer> answers) {
-        MixedReads mixed = tables.isEmpty() ? null : scope.mixedReads();
-        Snapshot snapshot = scope.snapshot();
-        if (mixed == null || snapshot == null) {
+        Snapshot snapshot = tables.isEmpty() ? null : scope.snapshot();
+        if (snapshot == null) {
             return CompletableFuture.completedFuture(answers);
+        }
+        return Futures.attempt(() -> {
+                    snapshot.noteNames(tables);
+                    return checkMixedReads(snapshot);
+                })
+                .thenApply(_ -> answers)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        answers.forEach(answer -> answer.rows().close());
+                    }
+                });
+    }
+
+    private CompletableFuture<Done> checkMixedReads(Snapshot snapshot) {
+        MixedReads mixed = scope.mixedReads();
+        if (mixed == null) {
+            return Futures.done();
         }
         // Of the source that it writes to, the primary has checked every answer, and gives all the later ones.
         List<Input.Table> unwritten =
@@ -173,11 +189,7 @@ final class InputReader {
                 unwritten.stream().map(Input.Table::source).distinct().toList()) {
             checked = checked.thenCompose(_ -> mixed.check(job, scope, source, snapshot.pinned()));
         }
-        return checked.thenApply(_ -> answers).whenComplete((_, failure) -> {
-            if (failure != null) {
-                answers.forEach(answer -> answer.rows().close());
-            }
-        });
+        return checked;
     }
 
     /** The catalog is no older than the moment, so it knows of each copy of a PostgreSQL table that had ended by then. */

@@ -33,6 +33,7 @@ public final class Snapshot implements AutoCloseable {
     public static final Duration SOURCE_PATIENCE = Duration.ofSeconds(5);
 
     private final Cluster cluster;
+    private final ReadNames names = new ReadNames();
     private @Nullable Pinned pinned;
     private boolean used;
     private long waitingSinceNanos;
@@ -140,6 +141,11 @@ public final class Snapshot implements AutoCloseable {
                         return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
                     });
         });
+    }
+
+    /** Notes reads that have been answered, at the moment or at a primary. See {@link ReadNames#add}. */
+    void noteNames(List<Input.Table> tables) {
+        tables.forEach(table -> names.add(table, cluster.catalog()));
     }
 
     /** The moment, once it has been taken. */
