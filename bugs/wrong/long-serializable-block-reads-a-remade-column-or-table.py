@@ -39,7 +39,10 @@ def around(query, migration):
 
 seen = [
     around("SELECT v FROM a.t WHERE id = 1", "ALTER TABLE a.t DROP COLUMN v, ADD COLUMN v int DEFAULT 2"),
-    around("SELECT count(*) FROM a.empty", f"DROP TABLE a.empty; {TABLE.format('a.empty')}; INSERT INTO a.empty VALUES (1, 1)"),
+    around(
+        "SELECT count(*) FROM a.empty",
+        f"DROP TABLE a.empty; {TABLE.format('a.empty')}; INSERT INTO a.empty VALUES (1, 1)",
+    ),
 ]
 verdict(
     all(after == before or str(after).startswith("40001") for before, after in seen),

@@ -13,6 +13,7 @@ class MixedReadsSimulationTest {
     private static final String ALONE = "SELECT v FROM a.kept WHERE id = ";
     private static final String JOINED = "SELECT v FROM a.kept, b.one WHERE id = ";
     private static final String BUMP = "UPDATE a.kept SET v = v + 1 WHERE id = ";
+    private static final String NAP = "SELECT pg_sleep(0.1); ";
     private static final String TAKE_MOMENT = "SELECT * FROM b.one, a.notes";
 
     private final Scenario scenario = new Scenario(1);
@@ -124,6 +125,28 @@ class MixedReadsSimulationTest {
         assertThat(succeed(ALONE + 1)).isEqualTo("1");
         change(BUMP + 1);
         assertThat(succeed(JOINED + 1)).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                JOINED + "1; " + NAP + ALONE + "1; INSERT INTO a.notes VALUES (1)",
+                JOINED + "1; " + NAP + ALONE + "1; INSERT INTO b.one VALUES (2)",
+                "TABLE ones; " + NAP + JOINED + "1; INSERT INTO a.notes VALUES (1)",
+                "TABLE ones; " + NAP + "UPDATE a.kept SET v = v + k FROM b.one WHERE id = k"
+            })
+    void aQueryStringCommitsThoughItsRowsKeepChanging(String statements) {
+        succeed("ROLLBACK");
+        change(BUMP + 1);
+        keepBumping();
+        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; " + statements + "; COMMIT");
+    }
+
+    private void keepBumping() {
+        other.query(BUMP + 1, answer -> {
+            assertThat(answer.state()).isNull();
+            keepBumping();
+        });
     }
 
     private void change(String sql) {

@@ -90,6 +90,10 @@ final class PrimaryAtMoment {
 
     private SqlException miss(TableDef table) {
         misses++;
+        ContestedReads contested = scope.contestedReads();
+        if (contested != null) {
+            reads.forEach(contested::add);
+        }
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE,
                 "could not serialize access: table " + table.qualifiedName()

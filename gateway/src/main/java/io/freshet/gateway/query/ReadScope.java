@@ -2,6 +2,8 @@ package io.freshet.gateway.query;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.source.Operation;
 import java.util.List;
@@ -24,6 +26,16 @@ public interface ReadScope {
     /** Where to note a read of a table at a primary, or null if it need not agree with those at replicas. */
     default @Nullable MixedReads mixedReads() {
         return null;
+    }
+
+    /** Where to note a read at a primary that may not have held at the moment, or null if no other try could use that. */
+    default @Nullable ContestedReads contestedReads() {
+        return null;
+    }
+
+    /** Does what must come before its {@link #snapshot} is taken. */
+    default CompletableFuture<Done> beforeMoment(Job job) {
+        return Futures.done();
     }
 
     /** Whether the transaction can write. If not, it reads tables at its snapshot too. */

@@ -116,7 +116,7 @@ public final class Snapshot implements AutoCloseable {
             BooleanSupplier mayTryAnother,
             Function<Pinned, CompletableFuture<T>> reads) {
         Frontier atLeast = scope.minFrontier();
-        return take(job).thenCompose(at -> {
+        return take(job, scope).thenCompose(at -> {
             for (String source : sources) {
                 if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
                     close();
@@ -183,10 +183,13 @@ public final class Snapshot implements AutoCloseable {
         return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();
     }
 
-    private CompletableFuture<Pinned> take(Job job) {
-        if (pinned != null) {
-            return CompletableFuture.completedFuture(pinned);
-        }
+    private CompletableFuture<Pinned> take(Job job, ReadScope scope) {
+        return pinned != null
+                ? CompletableFuture.completedFuture(pinned)
+                : scope.beforeMoment(job).thenCompose(_ -> takeNow(job));
+    }
+
+    private CompletableFuture<Pinned> takeNow(Job job) {
         Catalog before = cluster.catalog();
         return job.await(cluster.controller().takeMoment()).thenApply(moment -> {
             Pinned taken = new Pinned(moment, cluster.mirror().pin(moment), before, cluster.catalog());

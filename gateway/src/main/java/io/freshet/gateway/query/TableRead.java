@@ -2,6 +2,8 @@ package io.freshet.gateway.query;
 
 import io.freshet.expr.eval.Bindings;
 import io.freshet.plan.TableDef;
+import io.freshet.source.Operation;
+import java.util.List;
 
 /** One execution's read of a table, wherever it is answered. */
 record TableRead(Input.Table input, Bindings bindings) {
@@ -13,6 +15,13 @@ record TableRead(Input.Table input, Bindings bindings) {
 
     ReplicaScan at(long position) {
         return new ReplicaScan(input, bindings, position);
+    }
+
+    /** A read of the same rows at the primary, which computes and returns nothing of them. */
+    Operation watching() {
+        Operation.Scan scan = new Operation.Scan(
+                table(), input.scan().where(), List.of(), input.scan().limit());
+        return new Operation.Read(scan, Constants.encode(bindings), bindings.nowMicros(), true);
     }
 
     /** About the memory that it takes to remember it. */

@@ -131,6 +131,10 @@ public final class SourceWork {
         open.values().forEach(transaction -> transaction.insist(patience));
     }
 
+    boolean insists() {
+        return !patience.isZero();
+    }
+
     boolean isUntouched() {
         return target == null && open.isEmpty();
     }

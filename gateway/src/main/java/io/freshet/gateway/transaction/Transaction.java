@@ -14,6 +14,7 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.TransactionIds.Standing;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.MixedReads;
 import io.freshet.gateway.query.ReadScope;
 import io.freshet.gateway.query.ReplicaReads;
@@ -42,6 +43,7 @@ public final class Transaction implements ReadScope {
     private final User user;
     private final Settings settings;
     private final SourceWork sources;
+    private final ContestedReads contested;
     private final long nowMicros;
 
     private boolean explicit;
@@ -52,6 +54,7 @@ public final class Transaction implements ReadScope {
     private boolean queried;
     private boolean pipelined;
     private boolean wroteExistingTable;
+    private boolean watchesContested;
 
     /** The source that it last set out to write to, or that its earlier try did. */
     @Nullable
@@ -72,11 +75,12 @@ public final class Transaction implements ReadScope {
     final Savepoints savepoints = new Savepoints();
     private final LostRaces races = new LostRaces();
 
-    Transaction(Cluster cluster, User user, Settings settings, Output output) {
+    Transaction(Cluster cluster, User user, Settings settings, Output output, ContestedReads contested) {
         this.cluster = cluster;
         this.user = user;
         this.settings = settings;
         this.sources = new SourceWork(cluster, output);
+        this.contested = contested;
         this.nowMicros = cluster.env().wallMicros();
         this.readOnly = settings.readOnlyByDefault();
         this.isolation = settings.get(Setting.DEFAULT_ISOLATION);
@@ -264,6 +268,23 @@ public final class Transaction implements ReadScope {
     @Override
     public @Nullable MixedReads mixedReads() {
         return isAboveReadCommitted() && mayUsePrimaries() ? sources.mixedReads() : null;
+    }
+
+    @Override
+    public @Nullable ContestedReads contestedReads() {
+        return snapshot == null ? null : contested;
+    }
+
+    @Override
+    public CompletableFuture<Done> beforeMoment(Job job) {
+        if (snapshot == null
+                || watchesContested
+                || !sources.insists()
+                || sources.queue().hasQueued()) {
+            return Futures.done();
+        }
+        watchesContested = true;
+        return contested.watch(cluster.catalog(), (source, reads) -> sources.execute(job, source, reads));
     }
 
     /** Whether another of its statements may run at a primary, or has. A rollback to a savepoint can make it writable again. */

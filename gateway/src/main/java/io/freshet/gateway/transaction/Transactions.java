@@ -8,6 +8,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
@@ -42,6 +43,7 @@ public final class Transactions {
     private final Output output;
     private final CommitGuard guard;
     private final Consumer<Boolean> onEnd;
+    private final ContestedReads contested = new ContestedReads();
     private @Nullable Transaction current;
     private boolean failed;
     private int reruns;
@@ -64,7 +66,7 @@ public final class Transactions {
     /** The open transaction, or a new implicit one. */
     public Transaction current() {
         if (current == null) {
-            current = new Transaction(cluster, user, settings, output);
+            current = new Transaction(cluster, user, settings, output, contested);
             insistIfDue();
         }
         return current;
@@ -213,6 +215,9 @@ public final class Transactions {
 
     /** Says how often the next transaction has conflicted already, or with zero that the open one is no such rerun any more. */
     public void expectRerun(int conflicts) {
+        if (conflicts == 0) {
+            contested.clear();
+        }
         if (conflicts != reruns) {
             reruns = conflicts;
             insistIfDue();
