@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -225,11 +226,11 @@ public final class Steering implements AutoCloseable {
         ClusterConfig config = admin.config();
         for (NodeSpec replica : config.active(Role.REPLICA)) {
             if (leaving.contains(replica.name())) {
-                long reached = replayed(List.of(replica.name())).getOrDefault(replica.name(), 0L);
+                long reached = awaitReachOf(replica, config);
                 List<String> behind = new ArrayList<>(config.groupOf(replica));
                 behind.removeIf(name -> !config.isActive(name) || leaving.contains(name));
                 await(() -> {
-                    Map<String, Long> now = replayed(behind);
+                    Map<String, Long> now = positions(behind);
                     behind.removeIf(name -> now.getOrDefault(name, -1L) >= reached);
                     return behind.isEmpty()
                             ? Optional.empty()
@@ -239,10 +240,27 @@ public final class Steering implements AutoCloseable {
         }
     }
 
-    /** The positions of those of these replicas that answer, and are ready. */
-    private Map<String, Long> replayed(List<String> replicas) {
+    /** How far a replica has got. One that doesn't say may have all that its source has. */
+    private long awaitReachOf(NodeSpec replica, ClusterConfig config) {
+        List<String> voters = config.active(Role.SOURCE).stream()
+                .filter(voter -> Objects.equals(voter.source(), replica.source()))
+                .map(NodeSpec::name)
+                .toList();
+        List<Long> known = new ArrayList<>();
+        await(() -> {
+            known.addAll(positions(List.of(replica.name())).values());
+            if (known.isEmpty()) {
+                known.addAll(positions(voters).values());
+            }
+            return known.isEmpty() ? Optional.of(replica.name() + " or its source to answer") : Optional.empty();
+        });
+        return Collections.max(known);
+    }
+
+    /** The positions of those of these nodes that answer, and are ready. */
+    private Map<String, Long> positions(List<String> nodes) {
         Map<String, Long> positions = new HashMap<>();
-        admin.reports(replicas).forEach((name, report) -> {
+        admin.reports(nodes).forEach((name, report) -> {
             if (report.status().ready()) {
                 positions.put(name, report.status().position());
             }

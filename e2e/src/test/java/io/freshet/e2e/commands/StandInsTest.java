@@ -20,6 +20,7 @@ class StandInsTest {
     void drainWaitsForAReplicaThatIsCutOff() {
         try (TestCluster cluster = TestCluster.start(List.of("a"))) {
             cluster.freshet("fault", "isolate", "a-r2").succeeded();
+            commitARow(cluster);
             assertLeavesOnlyAfter(
                     cluster, "a-r1", () -> cluster.freshet("fault", "heal").succeeded(), "drain", "a-r1");
         }
@@ -29,12 +30,24 @@ class StandInsTest {
     void applyWaitsForAReplicaThatIsDown() {
         try (TestCluster cluster = TestCluster.start(List.of("a"))) {
             cluster.kill("a-r1");
+            commitARow(cluster);
             assertLeavesOnlyAfter(
                     cluster, "a-r2", () -> cluster.freshet("start", "a-r1").succeeded(), "apply", "--replicas", 1);
         }
     }
 
-    private static void assertLeavesOnlyAfter(TestCluster cluster, String leaving, Runnable mend, Object... command) {
+    @Test
+    void drainOfASilentReplicaWaitsForOneThatIsCutOff() {
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.freshet("fault", "isolate", "a-r2").succeeded();
+            commitARow(cluster);
+            cluster.kill("a-r1");
+            assertLeavesOnlyAfter(
+                    cluster, "a-r1", () -> cluster.freshet("fault", "heal").succeeded(), "drain", "a-r1");
+        }
+    }
+
+    private static void commitARow(TestCluster cluster) {
         assertThat(cluster.psql(
                                 "CREATE TABLE a.t (id int PRIMARY KEY)",
                                 "INSERT INTO a.t VALUES (1)",
@@ -42,7 +55,9 @@ class StandInsTest {
                                 "TABLE v")
                         .succeeded())
                 .isEqualTo("1");
+    }
 
+    private static void assertLeavesOnlyAfter(TestCluster cluster, String leaving, Runnable mend, Object... command) {
         CompletableFuture<Program.Result> shrinking = CompletableFuture.supplyAsync(() -> cluster.freshet(command));
         assertThatExceptionOfType(TimeoutException.class)
                 .isThrownBy(() -> shrinking.get(WATCHED_SECONDS, TimeUnit.SECONDS));
