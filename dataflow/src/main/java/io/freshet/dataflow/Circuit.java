@@ -26,6 +26,7 @@ import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.OutputOperator;
 import io.freshet.dataflow.operator.ProjectOperator;
 import io.freshet.dataflow.operator.Relay;
+import io.freshet.dataflow.operator.SentryOperator;
 import io.freshet.dataflow.operator.ThresholdOperator;
 import io.freshet.dataflow.operator.TopKOperator;
 import io.freshet.dataflow.operator.Workspace;
@@ -204,6 +205,7 @@ final class Circuit {
                 boundary.consolidates() ? new ConsolidateOperator(columns, workspace) : new Relay();
             case Op.Exchange exchange -> exchange(step, exchange, false, columns);
             case Op.Broadcast _ -> exchange(step, new Op.Exchange(List.of()), true, columns);
+            case Op.Sentry sentry -> new SentryOperator(sentry, workspace);
             case Op.Output output -> new OutputOperator(output, columns, workspace);
         };
     }

@@ -6,6 +6,7 @@ import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.lower.Lowering;
+import io.freshet.dataflow.lower.Sentries;
 import io.freshet.dataflow.lower.Time;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
@@ -18,6 +19,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,8 +57,9 @@ public final class Dataflow {
     static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints, Set<Technique> techniques) {
         Graph graph = new Graph();
-        List<Node> results = Time.replaceNow(graph, lower(graph, views, definitions));
-        Program program = Optimizer.optimize(graph, results, ranges, hints, techniques);
+        Lowered lowered = lower(graph, views, definitions);
+        List<Node> results = Time.replaceNow(graph, lowered.results());
+        Program program = Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 
@@ -100,13 +103,16 @@ public final class Dataflow {
         return new Profiler(program, viewIds);
     }
 
+    private record Lowered(List<Node> results, List<Node> sentries) {}
+
     /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
-    private static List<Node> lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions) {
+    private static Lowered lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions) {
         Map<Long, ViewDef> byId = new HashMap<>();
         definitions.forEach(view -> byId.put(view.id(), view));
         views.forEach(view -> byId.put(view.id(), view));
         Lowering lowering = new Lowering(graph, byId.values());
         Map<Long, Node> results = new HashMap<>();
+        Map<Long, ViewDef> inOrder = new LinkedHashMap<>();
         Deque<ViewDef> pending = new ArrayDeque<>(views);
         while (!pending.isEmpty()) {
             ViewDef view = pending.getFirst();
@@ -115,14 +121,17 @@ public final class Dataflow {
                     .map(scan -> Check.notNull(byId.get(scan.viewId()), "the definition of " + scan.name()))
                     .toList();
             if (missing.isEmpty()) {
+                inOrder.putIfAbsent(view.id(), view);
                 results.put(
                         view.id(),
                         lowering.view(view.id(), pending.removeFirst().plan()));
             }
             missing.forEach(pending::addFirst);
         }
-        return views.stream()
-                .map(view -> Check.notNull(results.get(view.id()), "a lowered view"))
-                .toList();
+        return new Lowered(
+                views.stream()
+                        .map(view -> Check.notNull(results.get(view.id()), "a lowered view"))
+                        .toList(),
+                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())));
     }
 }

@@ -32,7 +32,7 @@ final class Explanation {
 
     private Explanation() {}
 
-    /** One description for each step, or none if it only picks or renames its input's columns. */
+    /** One description for each step, or none if it only picks, renames or watches its input's columns. */
     static List<Optional<String>> of(Program program) {
         Explanation explanation = new Explanation();
         program.steps().forEach(step -> explanation.name(step.node()));
@@ -88,6 +88,7 @@ final class Explanation {
                         ? "Gather in one range"
                         : "Exchange by " + list(node, exchange.keys()) + describeHot(exchange);
             case Op.Broadcast _ -> "Copy to every range";
+            case Op.Sentry _ -> null;
             case Op.Output _ -> "Output";
         };
     }

@@ -8,6 +8,7 @@ import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.lower.Lowering;
+import io.freshet.dataflow.lower.Sentries;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
@@ -19,15 +20,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers one query, on whichever thread calls it. Its inputs are fed in any order and in any pieces. */
 public final class OneShot {
     private final RunningRange range;
     private final Map<Plan, Program.Step> sources = new LinkedHashMap<>();
 
-    /** Compiles a plan whose parameters and {@code now()} have been replaced by literals. */
-    public OneShot(Plan plan, Limits limits) {
-        Program program = compile(plan);
+    /**
+     * Compiles a plan whose parameters and {@code now()} have been replaced by literals.
+     *
+     * @param followed the leaves that have the rows of a followed table
+     */
+    public OneShot(Plan plan, Set<Plan> followed, Limits limits) {
+        Program program = compile(plan, followed);
         range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
         program.sources()
                 .forEach(source -> sources.put(((Op.Source) source.node().op()).scan(), source));
@@ -35,12 +41,18 @@ public final class OneShot {
 
     /** The operators that would compute a plan, each after its inputs. */
     public static List<OperatorProfile> explain(Plan plan) {
-        return new Profiler(compile(plan), List.of(0L)).operatorsOf(0);
+        return new Profiler(compile(plan, Sentries.followedIn(Stream.of(plan))), List.of(0L)).operatorsOf(0);
     }
 
-    private static Program compile(Plan plan) {
+    private static Program compile(Plan plan, Set<Plan> followed) {
         Graph graph = new Graph();
-        return Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Hints.ofRows(Map.of()), Set.of());
+        return Optimizer.optimize(
+                graph,
+                List.of(Lowering.alone(graph, plan)),
+                Sentries.ofQuery(graph, plan, followed),
+                1,
+                Hints.ofRows(Map.of()),
+                Set.of());
     }
 
     /** Lets the result's rows hold ERROR values, for a caller that may not need them all. Call it before any input is fed. */
@@ -64,7 +76,7 @@ public final class OneShot {
 
     /** Computes a plan from whole inputs. */
     public static RowBatch evaluate(Plan plan, Function<Plan, Iterable<RowBatch>> inputs, Limits limits) {
-        OneShot query = new OneShot(plan, limits);
+        OneShot query = new OneShot(plan, Sentries.followedIn(Stream.of(plan)), limits);
         query.leaves().forEach(leaf -> inputs.apply(leaf).forEach(rows -> query.feed(leaf, rows)));
         return query.finish();
     }

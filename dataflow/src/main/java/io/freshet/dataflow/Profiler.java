@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.graph.Audience;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.optimize.Program;
@@ -45,9 +46,12 @@ public final class Profiler {
                 .toArray(int[][]::new);
         this.views = Stream.generate(BitSet::new).limit(steps.size()).toArray(BitSet[]::new);
         for (int step = steps.size() - 1; step >= 0; step--) {
-            if (steps.get(step).node().op() instanceof Op.Output output) {
-                output.audience().viewsByTag().stream().flatMap(List::stream).forEach(views[step]::set);
-            }
+            Audience audience = switch (steps.get(step).node().op()) {
+                case Op.Output output -> output.audience();
+                case Op.Sentry sentry -> sentry.audience();
+                default -> Audience.NOBODY;
+            };
+            audience.viewsByTag().stream().flatMap(List::stream).forEach(views[step]::set);
             for (int input : inputs[step]) {
                 views[input].or(views[step]);
             }

@@ -135,6 +135,9 @@ public sealed interface Op {
      */
     record Index(List<Integer> keys, List<Boolean> nullsMatch, int copy) implements Op {}
 
+    /** Raises each ERROR in a column of a scan. Nothing reads it. */
+    record Sentry(int column, Audience audience) implements Op {}
+
     /** Gives the first {@code width} columns to views. */
     record Output(int width, Audience audience) implements Op {}
 }

@@ -73,6 +73,7 @@ final class Demand {
                 }
             }
             case Op.Fixpoint _ -> read.set(0, width);
+            case Op.Sentry sentry -> read.set(sentry.column());
             case Op.Output output -> {
                 read.set(0, output.width());
                 addTag(output.audience(), read);

@@ -5,6 +5,7 @@ import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Runs the passes in order. */
 public final class Optimizer {
@@ -14,8 +15,10 @@ public final class Optimizer {
      * Plans a group for this many key ranges.
      *
      * @param views each view's lowered result
+     * @param sentries what watches the scans for them
      */
-    public static Program optimize(Graph graph, List<Node> views, int ranges, Hints hints, Set<Technique> techniques) {
+    public static Program optimize(
+            Graph graph, List<Node> views, List<Node> sentries, int ranges, Hints hints, Set<Technique> techniques) {
         Estimates estimates = new Estimates(hints);
         EarlyAggregation early = new EarlyAggregation(graph, estimates);
         List<Node> reshaped = Graph.rewrite(Bands.find(graph, views), (node, inputs) -> switch (node.op()) {
@@ -31,7 +34,9 @@ public final class Optimizer {
             default -> graph.add(node.op(), inputs);
         });
         List<Node> outputs = new Families(graph, techniques.contains(Technique.FAMILIES)).merge(reshaped);
-        List<Node> placed = Graph.rewrite(outputs, new Distribution(graph, estimates, ranges, techniques)::place);
+        List<Node> placed = Graph.rewrite(
+                Stream.concat(outputs.stream(), sentries.stream()).toList(),
+                new Distribution(graph, estimates, ranges, techniques)::place);
         return Program.of(Chains.cut(graph, placed), estimates);
     }
 }

@@ -11,6 +11,7 @@ import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,7 +50,7 @@ class LongChainsTest {
         Limits counting = new Limits(
                 Long.MAX_VALUE, _ -> depths.accept(StackWalker.getInstance().<Long>walk(Stream::count)));
 
-        OneShot query = new OneShot(view.plan(), counting);
+        OneShot query = new OneShot(view.plan(), Set.of(), counting);
         // Every join has its other side by the time that the rows of s.u come, so they pass through them all at once.
         for (String name : List.of("t", "u")) {
             query.feed(

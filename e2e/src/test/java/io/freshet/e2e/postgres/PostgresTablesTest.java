@@ -82,6 +82,42 @@ class PostgresTablesTest {
     }
 
     @Test
+    void aValueThatCannotBeHeldFailsWhatItsColumnDecides() {
+        List<String> queries = List.of(
+                "SELECT id FROM $.t WHERE v IS NOT NULL",
+                "SELECT id FROM $.t WHERE v = '{1}'",
+                "SELECT id FROM $.t WHERE v = '{2}'",
+                "SELECT a.id FROM $.t a JOIN $.t b USING (v)",
+                "SELECT count(*) FROM $.t GROUP BY v",
+                "SELECT id, rank() OVER (ORDER BY v) FROM $.t");
+        try (Following source =
+                start("unheld", "CREATE TABLE t (id int PRIMARY KEY, v int[])", "INSERT INTO t VALUES (1, '{1}')")) {
+            queries.forEach(query -> source.createView("unheld_" + queries.indexOf(query), query));
+            source.createView("unheld_all", ALL);
+            source.createView("unheld_over", "SELECT id FROM unheld_all WHERE v > '{1}'");
+            source.createView("unheld_first", "SELECT * FROM $.t WHERE id = 1");
+            source.createView("unheld_ids", "SELECT id FROM $.t ORDER BY id % 2 LIMIT 5");
+
+            source.write("INSERT INTO t VALUES (2, '{{1},{2}}')");
+
+            Stream.of(
+                            queries.stream().map(query -> "TABLE unheld_" + queries.indexOf(query)),
+                            queries.stream().skip(3).map(query -> query.replace("$", "unheld")),
+                            Stream.of("TABLE unheld_over", "TABLE unheld.t", "TABLE unheld.t ORDER BY id"))
+                    .flatMap(reads -> reads)
+                    .forEach(read -> assertThatThrownBy(() -> source.read(read), read)
+                            .hasMessageContaining("unheld.t.v has a value that can't be mapped"));
+            source.assertSame("unheld_first", "SELECT * FROM $.t WHERE id = 1");
+            source.assertSame("unheld_ids", "SELECT id FROM $.t");
+
+            source.write("UPDATE t SET v = '{2}' WHERE id = 2");
+
+            queries.forEach(query -> source.assertSame("unheld_" + queries.indexOf(query), query));
+            source.assertSame("unheld_over", "SELECT id FROM $.t WHERE v > '{1}'");
+        }
+    }
+
+    @Test
     void oldRowsComeFromFreshetsCopyWhateverTheReplicaIdentity() {
         try (Following source = start(
                 "edits",

@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ public final class CompiledQuery {
 
     /** As much of the query's order as is one of its only input's columns, if the query is such a projection. */
     final List<SortKey> inputOrder;
+
+    /** The leaves of {@link #plan} that have the rows of a followed table, which may hold an ERROR in place of a value. */
+    final Set<Plan> followed;
 
     private final List<ViewDef> views;
     private final Catalog catalog;
@@ -63,6 +68,11 @@ public final class CompiledQuery {
                 .map(input -> ((Input.View) input).view())
                 .distinct()
                 .toList();
+        this.followed = placeholders.entrySet().stream()
+                .filter(entry -> entry.getKey().scan instanceof Plan.TableScan scan
+                        && scan.table().upstream() != null)
+                .map(Map.Entry::getValue)
+                .collect(Collectors.toSet());
         this.projection = projection(plan);
         this.inputOrder = projection == null ? List.of() : inputOrder(plan, select.order());
     }

@@ -91,9 +91,10 @@ public final class QueryRunner {
             return evaluate(inputs).thenCompose(this::sortAndCut);
         }
         RowSource input = inputs.getFirst().rows();
-        return query.select.order().isEmpty()
+        CompletableFuture<RowSource> rows = query.select.order().isEmpty()
                 ? CompletableFuture.completedFuture(project(Rows.cut(input, offset, limit), projection, false))
                 : sortAndCut(project(input, projection, defersErrors()));
+        return projection.isEmpty() && !query.followed.isEmpty() ? rows.thenApply(Rows::withoutErrors) : rows;
     }
 
     /** Whether a result that fails does so only once its row is known to lie within the LIMIT. */
@@ -110,8 +111,8 @@ public final class QueryRunner {
     /** The inputs stream through the operators, so only those take memory. */
     private CompletableFuture<RowSource> evaluate(List<Answer> inputs) {
 
-        CompletableFuture<RowSource> result = job.offload(
-                        () -> new OneShot(fixedPlan(), new Limits(Rows.MAX_QUERY_BYTES, this::checkpoint)))
+        CompletableFuture<RowSource> result = job.offload(() ->
+                        new OneShot(fixedPlan(), query.followed, new Limits(Rows.MAX_QUERY_BYTES, this::checkpoint)))
                 .thenCompose(operators -> {
                     if (defersErrors()) {
                         operators.keepErrorsInRows();

@@ -53,6 +53,16 @@ final class Shape {
         return looksAheadToEnd;
     }
 
+    /** Only a followed table's ERROR gets this far, and its sentry has raised it. */
+    boolean lacksOrder(Chunk rows, int row) {
+        for (int column : orderColumns) {
+            if (rows.vector(column).isError(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean arePeers(Chunk rows, int first, int second) {
         for (int i = 0; i < orders.length; i++) {
             Vector values = rows.vector(orderColumns[i]);

@@ -88,6 +88,9 @@ public final class WindowOperator extends Operator {
         partitionKeys.pack(chunk);
         partitions.makeRoom();
         for (int i = 0; i < chunk.size(); i++) {
+            if (shape.lacksOrder(chunk, i)) {
+                continue;
+            }
             int partition = partitions.findOrAdd(
                     partitionKeys.data(), partitionKeys.start(i), partitionKeys.keyLength(i), partitionKeys.hash(i));
             if (partitions.addWord(partition, CHANGES, 1) == 1) {
