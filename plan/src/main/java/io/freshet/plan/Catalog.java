@@ -265,7 +265,7 @@ public final class Catalog {
     /** Those of a table's {@link #dependents} that use the column at this place. */
     public List<ViewDef> readersOf(TableDef table, int place) {
         return definitions()
-                .filter(view -> ColumnUse.reads(view.plan(), table.id(), place))
+                .filter(view -> ColumnUse.reads(view.guardedPlan(), table.id(), place))
                 .toList();
     }
 

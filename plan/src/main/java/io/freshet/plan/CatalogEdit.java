@@ -137,13 +137,14 @@ final class CatalogEdit {
         for (ViewDef view : next.views()) {
             if (view.sources().contains(source.name())
                     && !replanned.contains(view.id())
-                    && tables.isStale(view.plan())) {
+                    && tables.isStale(view.guardedPlan())) {
                 throw changedMeanwhile("materialized view " + view.name());
             }
         }
         if (!replanned.isEmpty()
                 || next.replacements.requested().stream()
-                        .anyMatch(view -> view.sources().contains(source.name()) && tables.isStale(view.plan()))) {
+                        .anyMatch(
+                                view -> view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
             next.replacements.force(
                     source.name(),
                     change.views().stream().map(CatalogChange.Replanned::view).toList(),
@@ -295,12 +296,12 @@ final class CatalogEdit {
             for (int place : next.table(bound.id())
                     .orElseThrow(() -> missing(bound.qualifiedName()))
                     .dropped()) {
-                if (ColumnUse.reads(view.plan(), bound.id(), place)) {
+                if (ColumnUse.reads(view.guardedPlan(), bound.id(), place)) {
                     throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(bound, place) + " has been dropped");
                 }
             }
         }
-        if (new FollowedTables(next).isStale(view.plan())) {
+        if (new FollowedTables(next).isStale(view.guardedPlan())) {
             throw new SqlException(
                     SqlState.UNDEFINED_COLUMN,
                     "a table of materialized view " + view.name() + " has been altered meanwhile");

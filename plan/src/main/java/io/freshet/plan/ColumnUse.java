@@ -14,7 +14,10 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Finds the columns of its scans that a plan depends on. A column that only breaks ties doesn't count. */
+/**
+ * Finds the columns of its scans that a plan depends on. A column that only breaks ties as a part of the whole row doesn't count.
+ * One that gives a window its {@link InheritedOrders inherited order} does.
+ */
 public final class ColumnUse {
     private ColumnUse() {}
 
@@ -96,6 +99,7 @@ public final class ColumnUse {
             case Plan.TopK top -> addOrder(top.input(), top.partition(), top.order(), read);
             case Plan.Window window -> {
                 addOrder(window.input(), window.partition(), window.order(), read);
+                read.or(InheritedOrders.columnsOf(window));
                 window.calls().forEach(call -> call.mapExpressions(noting(read)));
             }
             default -> {

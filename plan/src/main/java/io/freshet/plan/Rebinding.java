@@ -31,7 +31,7 @@ final class Rebinding {
                 .allMatch(scan -> definitions.apply(scan.name()).id() == scan.viewId());
         return current
                 ? reader.plan()
-                : new Rebinding(reader, definitions).rewrite(reader.plan(), ColumnUse.ofScans(reader.plan()));
+                : new Rebinding(reader, definitions).rewrite(reader.plan(), ColumnUse.ofScans(reader.guardedPlan()));
     }
 
     private Plan rewrite(Plan node, Map<Plan, BitSet> used) {

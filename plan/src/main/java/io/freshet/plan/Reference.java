@@ -26,7 +26,7 @@ public record Reference(
      * One column under the name that the query knows.
      *
      * @param id its {@link TableDef#columnId}; a view's columns go by their names
-     * @param needed whether the query's answer depends on it
+     * @param needed whether the query's answer depends on it, leaving {@link InheritedOrders} aside
      */
     public record Column(String name, long id, SqlType type, boolean needed) {
         private boolean hasAny(Set<Long> identities) {

@@ -11,7 +11,9 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.TimeZones;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +146,24 @@ public record ViewDef(
 
     /** What the names in its query mean. */
     public List<Reference> meanings() {
-        return references != null ? references : Reference.of(plan);
+        return references != null ? references : Reference.of(InheritedOrders.ignored(plan));
+    }
+
+    /** One of its {@link #meanings}: lost, if the view needs or orders by something that has one of these identities. */
+    public Reference without(Reference written, Set<Long> identities) {
+        Predicate<Plan> loses = some -> Reference.of(some).stream()
+                .anyMatch(read -> read.relation() == written.relation()
+                        && read.without(identities).lost() != null);
+        boolean losesOrder = !identities.isEmpty() && loses.test(plan) && !loses.test(InheritedOrders.ignored(plan));
+        return written.without(losesOrder ? Set.of(written.relation()) : identities);
+    }
+
+    /**
+     * The plan whose columns the catalog keeps from being dropped or changed. Releases 0.1.0 and 0.2.0 overlooked inherited
+     * orders, and their changes may be replayed. Their views are planned again before anybody sees them.
+     */
+    Plan guardedPlan() {
+        return dialect == null || dialect.startsWith("2 ") ? InheritedOrders.ignored(plan) : plan;
     }
 
     public ViewDef withMeanings(List<Reference> meanings) {

@@ -42,7 +42,7 @@ final class FromBinder {
         return new Input(
                 context.subqueries.join(JoinKind.INNER, left.rel(), right.rel(), Exprs.TRUE),
                 names,
-                Orders.ofJoin(left, right));
+                Orders.ofJoin(left, right, context));
     }
 
     /** Binds an item. If it is LATERAL, it sees the names of the items {@code before} it. */
@@ -102,7 +102,9 @@ final class FromBinder {
         return new Input(
                 rel,
                 new Namespace(both.ranges(), matching.fields).as(join.alias()),
-                join.keeps() == From.Side.RIGHT ? Orders.ofJoin(right, left) : Orders.ofJoin(left, right));
+                join.keeps() == From.Side.RIGHT
+                        ? Orders.ofJoin(right, left, context)
+                        : Orders.ofJoin(left, right, context));
     }
 
     private Rel join(From.Side keeps, Rel left, Rel right, Expr condition) {

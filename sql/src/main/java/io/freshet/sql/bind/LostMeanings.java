@@ -7,6 +7,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
+import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
@@ -145,9 +146,10 @@ final class LostMeanings {
     /** For each result, the columns of views that it depends on. */
     private static List<Set<String>> origins(Plan plan) {
         List<Set<String>> origins = new ArrayList<>();
+        Plan unordered = InheritedOrders.ignored(plan);
         for (SqlType type : plan.types()) {
             Set<String> used = new HashSet<>();
-            ColumnUse.ofScans(new Plan.Project(plan, List.of(new Expr.Column(origins.size(), type))))
+            ColumnUse.ofScans(new Plan.Project(unordered, List.of(new Expr.Column(origins.size(), type))))
                     .forEach((leaf, places) -> {
                         if (leaf instanceof Plan.ViewScan scan) {
                             places.stream()

@@ -44,14 +44,17 @@ final class Orders {
     }
 
     /** The rows that one outer row gives come together, whichever order the outer rows are in. */
-    static List<Sort> ofJoin(Input outer, Input inner) {
+    static List<Sort> ofJoin(Input outer, Input inner, Context context) {
         boolean perRow =
                 !inner.order().isEmpty() && inner.rel().dependsOn(outer.rel().columnSet());
-        return then(perRow ? rowByRow(outer) : outer.order(), inner.order());
+        return then(perRow ? rowByRow(outer, context) : outer.order(), inner.order());
     }
 
     /** The input's order, with its ties broken by primary keys, or by all columns where there is none. */
-    static List<Sort> rowByRow(Input input) {
+    static List<Sort> rowByRow(Input input, Context context) {
+        if (context.references != null && context.references.isTrial()) {
+            return input.order();
+        }
         List<Namespace.Range> keyed = input.names().ranges().stream()
                 .filter(range -> !range.keys().isEmpty())
                 .toList();

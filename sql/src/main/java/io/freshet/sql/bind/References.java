@@ -10,6 +10,7 @@ import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
+import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
@@ -35,12 +36,17 @@ final class References {
     private final Context context;
     private final List<Reference> references;
     private final UnaryOperator<ViewDef> replanned;
+    private final boolean isTrial;
 
     /** The names of the needed columns that are gone, by the failures that stand for them. */
     private final Map<Expr, String> missed = new LinkedHashMap<>();
 
+    /** Likewise for all the columns that are gone. Only in a trial does a failure stand for each. */
+    private final Map<Expr, String> absent = new LinkedHashMap<>();
+
     /** @param replanned gives the definition that a view is about to have */
-    References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned) {
+    References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned, boolean isTrial) {
+        this.isTrial = isTrial;
         this.context = context;
         this.references = new ArrayList<>(references);
         this.replanned = replanned;
@@ -49,6 +55,28 @@ final class References {
     /** With the identities that the names were last found to have. */
     List<Reference> current() {
         return List.copyOf(references);
+    }
+
+    /**
+     * Whether the query is bound only for {@link #orderedByAbsent}. That leaves out the order that just keeps one outer row's
+     * results together, which does as well with the columns that are left.
+     */
+    boolean isTrial() {
+        return isTrial;
+    }
+
+    boolean lacksColumns() {
+        return !absent.isEmpty();
+    }
+
+    /** The error for a window of a trial's plan that inherits its order from a column that is gone. A failure there would only sort last. */
+    Optional<SqlException> orderedByAbsent(Plan plan) {
+        Plan unordered = InheritedOrders.ignored(plan);
+        return absent.entrySet().stream()
+                .filter(column ->
+                        ColumnUse.evaluates(plan, column.getKey()) && !ColumnUse.evaluates(unordered, column.getKey()))
+                .findFirst()
+                .map(column -> gone(SqlState.UNDEFINED_COLUMN, column.getValue()));
     }
 
     Optional<Input> scan(Name name, boolean only) {
@@ -164,7 +192,7 @@ final class References {
     /** A column that was needed may have been so only as a part of its table's whole row, which then does without it. */
     void requireNoneMissedBy(Plan plan) {
         missed.forEach((standIn, name) -> {
-            if (!ColumnUse.usesWholeRows(plan) || ColumnUse.evaluates(plan, standIn)) {
+            if (!ColumnUse.usesWholeRows(plan) || ColumnUse.evaluates(InheritedOrders.ignored(plan), standIn)) {
                 throw gone(SqlState.UNDEFINED_COLUMN, name);
             }
         });
@@ -179,13 +207,16 @@ final class References {
             // Nothing is known of this one, so any use of it stays in the plan.
             Expr failing = Resolver.raise(SqlState.UNDEFINED_COLUMN, name + " has been dropped", SqlType.BOOLEAN);
             missed.put(failing, name);
+            absent.put(failing, name);
             return rows.column(Conditions.choose(
                     failing, Exprs.nullOf(column.type()), Exprs.nullOf(column.type()), column.type()));
         }
-        return written.schema().equals(Catalog.VIEW_SCHEMA)
+        Expr failing =
+                Resolver.raise(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, name + " has been dropped", column.type());
+        absent.put(failing, name);
+        return written.schema().equals(Catalog.VIEW_SCHEMA) && !isTrial
                 ? Exprs.nullOf(column.type())
-                : rows.column(Resolver.raise(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, name + " has been dropped", column.type()));
+                : rows.column(failing);
     }
 
     /** The query's labels are those of the first version that it saw of the column's present enum. */

@@ -20,6 +20,7 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +46,10 @@ public final class Replanner {
     private final LongSupplier newIds;
     private final Map<Long, ViewDef> next = new LinkedHashMap<>();
     private final Set<Long> planning = new HashSet<>();
+
+    /** The new definitions that would order by a column that is gone. That must not decide between the readings of a view. */
+    private final Map<Long, SqlException> lostOrders = new HashMap<>();
+
     private Set<Long> lost = Set.of();
 
     /**
@@ -77,8 +82,8 @@ public final class Replanner {
                         || enums.hasChangedCast(view)
                         || (!lost.isEmpty()
                                 && view.meanings().stream()
-                                        .anyMatch(
-                                                written -> written.without(lost).lost() != null)));
+                                        .anyMatch(written ->
+                                                view.without(written, lost).lost() != null)));
         Replanner replanner = new Replanner(catalog, isStale, FOR_POSTGRES, _ -> {}, newIds);
         replanner.lost = lost;
         return replanner.changesTo(catalog.views());
@@ -162,15 +167,21 @@ public final class Replanner {
 
     private ViewDef plan(ViewDef view) {
         try {
-            view.meanings().forEach(reference -> References.checkKnown(reference.without(lost)));
-            return LostMeanings.choose(view, definitionsOf(view));
+            view.meanings().forEach(reference -> References.checkKnown(view.without(reference, lost)));
+            ViewDef chosen = LostMeanings.choose(view, definitionsOf(view));
+            SqlException lostOrder = lostOrders.get(chosen.id());
+            if (lostOrder != null) {
+                throw lostOrder;
+            }
+            return chosen;
         } catch (RuntimeException e) {
             // Whatever is wrong with one view must not stop its source.
             String reason = "materialized view " + view.name() + " " + trouble + ": "
                     + (e instanceof SqlException ? e.getMessage() : e);
             return reason.equals(view.failure()) && view.isOfThisDialect()
                     ? view
-                    : view.withMeanings(Lists.map(KnownEnums.withLastNames(view), reference -> reference.without(lost)))
+                    : view.withMeanings(Lists.map(
+                                    KnownEnums.withLastNames(view), reference -> view.without(reference, lost)))
                             .failed(newIds.getAsLong(), reason);
         }
     }
@@ -202,7 +213,7 @@ public final class Replanner {
                 Databases databases = new Databases(catalog, KnownEnums.in(meanings));
                 bound.add(Context.bind(environment, List.of(), 0, databases, context -> {
                     leniency.accept(context.deadBranches);
-                    return bind(view, meanings, context);
+                    return bind(view, meanings, context, leniency);
                 }));
             } catch (SqlException e) {
                 refusals.add(e);
@@ -214,8 +225,25 @@ public final class Replanner {
         return bound;
     }
 
-    private ViewDef bind(ViewDef view, List<Reference> meanings, Context context) {
-        References references = new References(context, meanings, this::nextOf);
+    private ViewDef bind(ViewDef view, List<Reference> meanings, Context context, Consumer<DeadBranches> leniency) {
+        References references = new References(context, meanings, this::nextOf, false);
+        ViewDef bound = define(view, references, context);
+        context.deadBranches.requireNoneMissedBy(bound.plan(), view.plan());
+        references.requireNoneMissedBy(bound.plan());
+        check.accept(bound);
+        if (references.lacksColumns() && !bound.plan().find(Plan.Window.class).isEmpty()) {
+            Databases databases = new Databases(catalog, KnownEnums.in(meanings));
+            Context.bind(context.environment, List.of(), 0, databases, again -> {
+                        leniency.accept(again.deadBranches);
+                        References trial = new References(again, meanings, this::nextOf, true);
+                        return trial.orderedByAbsent(define(view, trial, again).plan());
+                    })
+                    .ifPresent(error -> lostOrders.put(bound.id(), error));
+        }
+        return view.replanned(bound, KnownEnums.withCasts(references.current(), context.databases.namedEnums()));
+    }
+
+    private static ViewDef define(ViewDef view, References references, Context context) {
         context.references = references;
         Statement.CreateView create = new Statement.CreateView(
                 new Name(null, view.name()),
@@ -224,11 +252,7 @@ public final class Replanner {
                 Lists.map(view.columns(), ColumnDef::name),
                 queryOf(view),
                 view.sql());
-        ViewDef bound = new DefinitionBinder(context).view(create);
-        context.deadBranches.requireNoneMissedBy(bound.plan(), view.plan());
-        references.requireNoneMissedBy(bound.plan());
-        check.accept(bound);
-        return view.replanned(bound, KnownEnums.withCasts(references.current(), context.databases.namedEnums()));
+        return new DefinitionBinder(context).view(create);
     }
 
     private static Query queryOf(ViewDef view) {

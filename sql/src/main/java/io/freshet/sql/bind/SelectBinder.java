@@ -101,7 +101,7 @@ final class SelectBinder {
             rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel, arrival), having);
             arrival = grouping.orderAfter(arrival, !sets.isEmpty());
         } else if (!sets.isEmpty()) {
-            arrival = Orders.rowByRow(new Input(rel, scope.names(), arrival));
+            arrival = Orders.rowByRow(new Input(rel, scope.names(), arrival), context);
         }
         if (!order.isEmpty() || !sets.isEmpty()) {
             context.lastSorts.put(
