@@ -25,3 +25,5 @@ Trying types in turn was rejected: a wrong one changes `pg_typeof`, or the arith
 Two tests in `RenewalTest` failed before, and `aSubqueryThatMayCountMayNot` holds the limits. A view that fails is now bound twice.
 
 **What remains.** Where only the second rule applies, as for `(SELECT ...) LIKE NULL`, a view whose plan differs for another reason still fails with `55000` until it is replaced. So does one in which `NULL` has no type that fits.
+The open script `upgrade-fails-a-view-with-a-subquery-deep-beside-a-null` shows two such forms: `coalesce((SELECT ...) + NULL, 1) = id` and `((SELECT ...) + NULL) IS NULL`. No third fix was tried.
+`BETWEEN NULL AND NULL` in a `LEFT JOIN`'s `ON` was reported to fail too, but 14 views of that form all kept their rows. One is the script's control.
