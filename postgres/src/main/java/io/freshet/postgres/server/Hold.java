@@ -33,7 +33,7 @@ public record Hold(SourceDef source, long owner) {
             DO $$ BEGIN IF to_regclass('%1$s.gate') IS NULL THEN CREATE VIEW %1$s.gate AS SELECT; END IF; END $$;
             CREATE OR REPLACE FUNCTION %1$s.take() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
             BEGIN LOCK TABLE %1$s.gate IN EXCLUSIVE MODE; RETURN true;
-            EXCEPTION WHEN lock_not_available THEN RETURN false; END $$;
+            EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN RETURN false; END $$;
             REVOKE ALL ON FUNCTION %1$s.take() FROM PUBLIC;
             CREATE UNLOGGED SEQUENCE IF NOT EXISTS %1$s.armed;
             CREATE OR REPLACE FUNCTION %1$s.is_first() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
@@ -68,10 +68,14 @@ public record Hold(SourceDef source, long owner) {
                  ) objects(what, owner, acl), aclexplode(acl)
             WHERE grantee <> owner""";
 
-    /** The wait is bounded by the hold's own limits, so the writer's {@code lock_timeout} has no part in it. */
+    /**
+     * The wait is bounded by the hold's own limits, so the writer's {@code lock_timeout} has no part in it. The function may
+     * pass to an owner who can't reach the gate. No answer depends on the hold, so the commit then goes on without it.
+     */
     private static final String PASS = """
             CREATE OR REPLACE FUNCTION %1$s.%2$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET lock_timeout = 0 AS $$
-            BEGIN LOCK TABLE %1$s.gate IN ROW SHARE MODE; RETURN NULL; END $$;
+            BEGIN LOCK TABLE %1$s.gate IN ROW SHARE MODE; RETURN NULL;
+            EXCEPTION WHEN insufficient_privilege THEN RETURN NULL; END $$;
             REVOKE ALL ON FUNCTION %1$s.%2$s() FROM PUBLIC""";
 
     /**
@@ -98,6 +102,11 @@ public record Hold(SourceDef source, long owner) {
     private static final String TRIGGERS = """
             SELECT tgrelid, tgrelid::regclass, proname, tgname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
             WHERE starts_with(tgname, '%s') AND tgparentid = 0""";
+
+    /** A schema's former owner loses the use of it, and so do the functions that run with that role's privileges. */
+    private static final String OWNER_IS_NEEDED = """
+            SELECT EXISTS (SELECT FROM pg_namespace n JOIN pg_proc ON pronamespace = n.oid JOIN pg_roles r ON r.oid = proowner
+                           WHERE nspname = '%s' AND prosecdef AND proowner = nspowner AND NOT rolsuper)""";
 
     /** Waiting for a table's lock makes its readers and writers queue behind, so the wait is short, and is tried again. */
     private static final String PATIENCE = "SET lock_timeout = '50ms'";
@@ -167,6 +176,9 @@ public record Hold(SourceDef source, long owner) {
                         pass(function, table.partitioned()) + "; "
                                 + TRIGGER.formatted(schema(), function, table.sqlName(), guard));
             }
+        }
+        if (primary.one(OWNER_IS_NEEDED.formatted(schema()), row -> row.getBoolean(1))) {
+            return;
         }
         // This lets the source's own role remove a hold that another has installed.
         ifAllowed(

@@ -83,6 +83,53 @@ class HoldTest {
         }
     }
 
+    @Test
+    void aSuperuserExtendsTheHoldOfAnOwnerAndItStillWorks() throws Exception {
+        Hold hold = holdFor("extended_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE ROLE extended_source; CREATE ROLE extended_owner; GRANT CREATE ON DATABASE %s TO extended_owner;
+                    CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t OWNER TO extended_owner;
+                    CREATE PUBLICATION p FOR TABLE t""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
+            Layout layout = Publication.describe(session, "p").layout();
+            session.execute("SET ROLE extended_owner");
+            hold.install(session, layout);
+            session.execute("RESET ROLE");
+            hold.install(session, layout);
+
+            assertThat(writeLocksTheGate(session, hold)).isTrue();
+            assertThat(session.<Boolean>one("SELECT " + hold.take(), row -> row.getBoolean(1)))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void writesPassWhenTheFunctionsGoToARoleThatCannotReachTheGate() throws Exception {
+        Hold hold = holdFor("left_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE ROLE left_source; CREATE ROLE left_heir; CREATE ROLE left_admin SUPERUSER;
+                    CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t; SET ROLE left_admin""");
+            hold.install(session, Publication.describe(session, "p").layout());
+            session.execute("RESET ROLE; REASSIGN OWNED BY left_admin TO left_heir; DROP ROLE left_admin");
+
+            assertThat(writeLocksTheGate(session, hold)).isFalse();
+            assertThat(session.<Boolean>one("SELECT " + hold.take(), row -> row.getBoolean(1)))
+                    .isFalse();
+        }
+    }
+
+    private static boolean writeLocksTheGate(Session session, Hold hold) throws Exception {
+        session.execute("SELECT " + hold.arm(true));
+        session.execute("BEGIN; INSERT INTO t VALUES (1); SET CONSTRAINTS ALL IMMEDIATE");
+        boolean locked = session.one(
+                "SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = '%s.gate'::regclass)"
+                        .formatted(hold.schema()),
+                row -> row.getBoolean(1));
+        session.execute("COMMIT");
+        return locked;
+    }
+
     private static Hold holdFor(String role) {
         SourceDef.Server server = new SourceDef.Server("", 0, "", role, "", Map.of());
         return new Hold(new SourceDef(1, "s", List.of(server), "p", 0, 0), 1);
