@@ -77,7 +77,7 @@ final class CatalogBudget {
     private static boolean isUpkeep(CatalogChange change) {
         return change instanceof CatalogChange.DropView
                 || change instanceof CatalogChange.DropTable
-                || change instanceof CatalogChange.RequireNoSuccessor
+                || change.isGuard()
                 || (change instanceof CatalogChange.Replacing && !(change instanceof CatalogChange.ReplaceView));
     }
 

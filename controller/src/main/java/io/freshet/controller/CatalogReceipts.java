@@ -93,7 +93,7 @@ final class CatalogReceipts {
         fates.commit(change.known());
         List<Long> pending = new ArrayList<>();
         for (CatalogChange each : change.changes()) {
-            if (!(each instanceof CatalogChange.Replacing)) {
+            if (!(each instanceof CatalogChange.Replacing || each.isGuard())) {
                 return;
             }
             if (each instanceof CatalogChange.ReplaceView(ViewDef request)

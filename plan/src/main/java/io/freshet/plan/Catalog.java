@@ -51,6 +51,9 @@ public final class Catalog {
     private Roles roles;
     private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
 
+    /** In a {@link #preview}, the catalog that it was made from. */
+    private @Nullable Catalog previewed;
+
     private record TableName(String source, String name) {}
 
     /** A catalog in a form that {@code Codec} can encode. Each view comes after those that it reads. */
@@ -321,6 +324,7 @@ public final class Catalog {
     /** This catalog as the transaction that made these requests sees it: as if they had been switched to. */
     public Catalog preview(Collection<ViewDef> requested) {
         Catalog ahead = new Catalog(version, snapshot(), roles);
+        ahead.previewed = this;
         for (List<ViewDef> members : replacements.switches()) {
             if (members.stream()
                     .anyMatch(draft -> requested.stream().anyMatch(view -> view.relation() == draft.relation()))) {
@@ -328,6 +332,13 @@ public final class Catalog {
             }
         }
         return ahead;
+    }
+
+    /** The definition that has this view's name for now. It is another only in a {@link #preview}. */
+    public ViewDef beforeSwitch(ViewDef view) {
+        return previewed == null
+                ? view
+                : previewed.viewOfRelation(view.relation()).orElseThrow();
     }
 
     /** With the closing switches made, for a new history. Until then, views may be planned for tables that are gone. */

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
 public sealed interface CatalogChange {
+    /** Whether it changes nothing, and only checks that a name means what it did when its statement was bound. */
+    default boolean isGuard() {
+        return this instanceof RequireNoSuccessor || this instanceof RequireDefinition;
+    }
+
     @Tag(1)
     record CreateSource(SourceDef source) implements CatalogChange {}
 

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.LinkedHashMap;
@@ -9,9 +8,6 @@ import java.util.Map;
 
 /** Works out the drafts that some requests need: their own, and one for every view that reads them at any depth. */
 final class Drafts {
-    /** Lower ids are kept for what is built in. */
-    private static final long DERIVED_ID_BIT = 1L << 62;
-
     private final ViewNames named;
     private final ViewNames earlier;
     private final long version;
@@ -72,8 +68,7 @@ final class Drafts {
                 && (!base.isOfThisDialect() || labelIds(kept).equals(labelIds(base)))) {
             return kept;
         }
-        long id = (Hashing.combine(base.id(), version) >>> 2) | DERIVED_ID_BIT;
-        return base.withPlan(id, plan, Catalog.sourcesOf(plan, this::resolve));
+        return base.withPlan(base.derivedId(version), plan, Catalog.sourcesOf(plan, this::resolve));
     }
 
     private static List<Long> labelIds(ViewDef view) {

@@ -1,6 +1,7 @@
 package io.freshet.plan;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Hashing;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -47,6 +48,9 @@ public record ViewDef(
         @Nullable Long writtenAt) {
     /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
     public static final String DIALECT = "3 " + TimeZones.rulesVersion();
+
+    /** Lower ids are kept for what is built in. */
+    private static final long DERIVED_ID_BIT = 1L << 62;
 
     /**
      * The point in the log of moments that divides two definitions.
@@ -142,6 +146,11 @@ public record ViewDef(
     /** The same, as another incarnation. */
     public ViewDef afresh(long newId) {
         return withPlan(newId, plan, sources);
+    }
+
+    /** An id for a later incarnation, which is the same whenever it is worked out with this salt. */
+    public long derivedId(long salt) {
+        return (Hashing.combine(id, salt) >>> 2) | DERIVED_ID_BIT;
     }
 
     /** What the names in its query mean. */

@@ -23,6 +23,9 @@ class ReplacementsSimulationTest {
     private static final String ADD_TAXES = "BEGIN; " + REPLACE
             + "items AS SELECT amount, code, amount / 5 AS tax FROM a.item;"
             + " CREATE MATERIALIZED VIEW taxes AS SELECT sum(tax) FROM items";
+    private static final String WIDEN_ITEMS = REPLACE + "items AS SELECT amount, code, 1 AS tax FROM a.item";
+    private static final String FEED = REPLACE + "feed AS SELECT to_jsonb(i) ->> 'tax' AS tax FROM items i";
+    private static final String UNDONE_DDL = "SAVEPOINT s; CREATE MATERIALIZED VIEW junk AS SELECT 1";
 
     private final Scenario scenario = new Scenario(1);
     private final Simulation sim = scenario.sim;
@@ -128,6 +131,66 @@ class ReplacementsSimulationTest {
         sim.network().heal();
         sim.runFor(ofSeconds(3));
         assertThat(succeed(one, "TABLE total")).isEqualTo("100");
+    }
+
+    @Test
+    void aReplacementDoesNotUndoThatOfAReaderOfWholeRows() {
+        succeed(one, FEED);
+        succeed(one, "BEGIN; " + WIDEN_ITEMS);
+        succeed(two, FEED + " WHERE code = 0");
+
+        assertThat(one.run("COMMIT").state()).isEqualTo("40001");
+        assertThat(succeed(one, "SELECT count(*) FROM feed")).isEqualTo("0");
+    }
+
+    @Test
+    void aReplacementThatTakesAReaderAlongIsAbortedByATimeout() {
+        succeed(one, FEED);
+        String id = succeed(one, "BEGIN; " + WIDEN_ITEMS + "; SELECT pg_current_xact_id()");
+        holdFills();
+
+        assertThat(one.run("SET statement_timeout = 2000; COMMIT").state()).isEqualTo("57014");
+        assertThat(succeed(two, "SELECT pg_xact_status('" + id + "')")).isEqualTo("aborted");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        DROP TABLE a.item CASCADE                   | SELECT 1
+        ALTER TABLE a.item DROP COLUMN code CASCADE | SELECT 1
+        SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; TABLE total | DROP TABLE a.item CASCADE
+        """)
+    void aCascadeSparesAViewThatNoLongerDependsOnIt(String before, String after) {
+        succeed(one, "BEGIN; " + before);
+        succeed(two, REPLACE + "items AS SELECT 7 AS amount");
+
+        assertThat(one.run(after + "; COMMIT").state()).isEqualTo("40001");
+        assertThat(succeed(two, "TABLE total")).isEqualTo("7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        DROP TABLE a.x               | CREATE TABLE a.x (id int PRIMARY KEY)
+        DROP MATERIALIZED VIEW x     | CREATE MATERIALIZED VIEW x AS SELECT 1
+        DROP INDEX x                 | CREATE INDEX x ON total (sum)
+        """)
+    void aDropConflictsWithASuccessorAfterARollbackToASavepoint(String drop, String create) {
+        succeed(one, create);
+        succeed(one, "BEGIN; " + drop + "; " + UNDONE_DDL);
+        succeed(two, drop + "; " + create);
+
+        assertThat(one.run("ROLLBACK TO s; COMMIT").state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aTransactionDoesNotConflictWithItsOwnDefinitions() {
+        succeed(one, FEED + "; CREATE TABLE a.new (amount int PRIMARY KEY); INSERT INTO a.new VALUES (5)");
+        succeed(one, "CREATE MATERIALIZED VIEW joined AS SELECT code FROM total, a.item");
+        succeed(one, "BEGIN; " + REPLACE + "items AS SELECT amount, 0 AS code FROM a.new");
+        succeed(one, REPLACE + "items AS SELECT amount, 0 AS code, 1 AS tax FROM a.new; DROP TABLE a.item CASCADE");
+        succeed(one, REPLACE + "items AS SELECT amount, 0 AS code, 2 AS tax, 3 AS fee FROM a.new");
+        succeed(one, UNDONE_DDL + "; ROLLBACK TO s; COMMIT");
+
+        assertThat(succeed(two, "SELECT tax || sum FROM feed, total")).isEqualTo("25");
     }
 
     /** No new definition gets its rows to a view store until the network is healed. */

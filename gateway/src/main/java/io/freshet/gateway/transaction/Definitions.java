@@ -79,9 +79,14 @@ public final class Definitions {
     }
 
     /** Adds a statement's changes, and returns what its client should be told of them. */
-    List<String> add(List<CatalogChange> more) {
+    List<String> add(List<CatalogChange> statement) {
         Catalog before = catalog();
+        List<CatalogChange> more =
+                statement.stream().filter(change -> !change.isGuard()).toList();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
+        // They go before any remaking, which gives views other ids. The commit checks them, if no later catalog does
+        // first.
+        statement.stream().filter(CatalogChange::isGuard).forEach(changes::add);
         SqlState refusal = refusalByOldDefinitions(more);
         boolean isDependedOn = refusal == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
         if (more.size() == 1
@@ -120,7 +125,6 @@ public final class Definitions {
     private void apply(List<CatalogChange> more) {
         Catalog before = visible;
         overlaid = overlaid.apply(tentatively(more));
-        more.forEach(change -> guardOf(change, before).ifPresent(changes::add));
         changes.addAll(more);
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
@@ -148,23 +152,6 @@ public final class Definitions {
                     SqlState.READ_ONLY_SQL_TRANSACTION,
                     "source \"" + table.source() + "\" is read-only: change " + table.name() + " in PostgreSQL");
         }
-    }
-
-    /** A drop goes by id, and would do nothing if another transaction had made its object again. */
-    private static Optional<CatalogChange> guardOf(CatalogChange change, Catalog catalog) {
-        return switch (change) {
-            case CatalogChange.DropTable(long id) ->
-                catalog.table(id).map(table -> new CatalogChange.RequireNoSuccessor(id, table.source(), table.name()));
-            case CatalogChange.DropView(long id) ->
-                catalog.viewOfRelation(id)
-                        .map(view -> new CatalogChange.RequireNoSuccessor(id, Catalog.VIEW_SCHEMA, view.name()));
-            case CatalogChange.DropIndex(long id) ->
-                catalog.indexes().stream()
-                        .filter(index -> index.id() == id)
-                        .findFirst()
-                        .map(index -> new CatalogChange.RequireNoSuccessor(id, Catalog.VIEW_SCHEMA, index.name()));
-            default -> Optional.empty();
-        };
     }
 
     private static Optional<TableDef> tableOf(CatalogChange change, Catalog catalog) {
@@ -224,7 +211,9 @@ public final class Definitions {
                 .thenCompose(changed -> altered.announce(job, changed, filled))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(
-                        job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));
+                        job,
+                        changes.stream()
+                                .allMatch(change -> change.isGuard() || change instanceof CatalogChange.ReplaceView)));
     }
 
     /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */

@@ -40,6 +40,9 @@ final class ReplacedViews {
     /** The last request for each relation. */
     private final Map<Long, ViewDef> requests = new LinkedHashMap<>();
 
+    /** The id of the first request. A rollback to a savepoint remakes views again, and later guards must find the same ids. */
+    private long salt;
+
     /** Why the client stopped waiting for the switch, if it has. */
     private @Nullable SqlError cancellation;
 
@@ -48,6 +51,7 @@ final class ReplacedViews {
     }
 
     void add(ViewDef request) {
+        salt = salt == 0 ? request.id() : salt;
         requests.put(request.relation(), request);
     }
 
@@ -83,7 +87,10 @@ final class ReplacedViews {
                 .filter(view -> requests.containsKey(view.relation()))
                 .forEach(view -> changes.add(new CatalogChange.ReplaceView(withNewId(view))));
         present.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
-        next.forEach(view -> changes.add(new CatalogChange.CreateView(withNewId(view))));
+        for (ViewDef view : next) {
+            long id = catalog.viewOfRelation(view.relation()).orElseThrow().derivedId(salt);
+            changes.add(new CatalogChange.CreateView(view.afresh(id)));
+        }
         return changes;
     }
 

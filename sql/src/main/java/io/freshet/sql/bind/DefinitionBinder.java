@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Binds CREATE and DROP to changes of the catalog. */
 final class DefinitionBinder {
@@ -124,7 +125,7 @@ final class DefinitionBinder {
         }
         List<ViewDef> replacements =
                 Lists.concat(List.of(view), Replanner.readersOfWholeRows(catalog, view, context.environment.newIds()));
-        return define(tag, Lists.map(replacements, CatalogChange.ReplaceView::new), List.of());
+        return define(tag, Lists.map(replacements, CatalogChange.ReplaceView::new), Set.of(view.relation()), List.of());
     }
 
     ViewDef view(Statement.CreateView create) {
@@ -201,6 +202,7 @@ final class DefinitionBinder {
         return define(
                 "DROP " + kind.toUpperCase(Locale.ROOT),
                 Lists.concat(dropViews(dropped, drop.cascade(), notices), changes),
+                dropped.stream().map(catalog::relationOf).collect(Collectors.toSet()),
                 notices);
     }
 
@@ -250,8 +252,12 @@ final class DefinitionBinder {
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
+        return define(tag, changes, Set.of(), notices);
+    }
+
+    private Bound define(String tag, List<CatalogChange> changes, Set<Long> namedRelations, List<String> notices) {
         catalog.apply(changes);
-        return context.define(tag, changes, notices);
+        return context.define(tag, Preconditions.before(changes, namedRelations, catalog), notices);
     }
 
     static Bound skip(String tag, String reason) {

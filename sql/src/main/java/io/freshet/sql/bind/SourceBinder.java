@@ -10,6 +10,7 @@ import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Checks a statement about a source against the catalog. What it needs of the servers is the gateway's to ask. */
@@ -55,7 +56,8 @@ final class SourceBinder {
             changes.add(new CatalogChange.DropSource(source.id()));
             catalog.apply(changes);
         }
-        return new Bound.ManageSource(statement, source.id(), changes, notices);
+        return new Bound.ManageSource(
+                statement, source.id(), Preconditions.before(changes, Set.of(), catalog), notices);
     }
 
     private Bound create(SourceStatement statement, boolean ifNotExists) {
