@@ -54,6 +54,8 @@ public final class Catalog {
     /** In a {@link #preview}, the catalog that it was made from. */
     private @Nullable Catalog previewed;
 
+    private boolean borrows;
+
     private record TableName(String source, String name) {}
 
     /** A catalog in a form that {@code Codec} can encode. Each view comes after those that it reads. */
@@ -321,17 +323,40 @@ public final class Catalog {
         return then;
     }
 
-    /** This catalog as the transaction that made these requests sees it: as if they had been switched to. */
+    /**
+     * This catalog as the transaction that made these requests sees it: as if they had been switched to. Other requests of
+     * their switches may yet be given up, so they stay pending, unless the preview {@link #borrows}.
+     */
     public Catalog preview(Collection<ViewDef> requested) {
+        if (!replacements.isShared(requested)) {
+            return previewSwitches(requested);
+        }
+        try {
+            Catalog ahead = ahead();
+            ahead.replacements.promoteOnly(requested, version);
+            return ahead;
+        } catch (SqlException _) {
+            Catalog ahead = previewSwitches(requested);
+            ahead.borrows = true;
+            return ahead;
+        }
+    }
+
+    private Catalog previewSwitches(Collection<ViewDef> requested) {
+        Catalog ahead = ahead();
+        replacements.switchesOf(requested).forEach(members -> members.forEach(ahead.replacements::promote));
+        return ahead;
+    }
+
+    private Catalog ahead() {
         Catalog ahead = new Catalog(version, snapshot(), roles);
         ahead.previewed = this;
-        for (List<ViewDef> members : replacements.switches()) {
-            if (members.stream()
-                    .anyMatch(draft -> requested.stream().anyMatch(view -> view.relation() == draft.relation()))) {
-                members.forEach(ahead.replacements::promote);
-            }
-        }
         return ahead;
+    }
+
+    /** Whether this is a {@link #preview} that has other transactions' pending definitions, since its own can't do without them. */
+    public boolean borrows() {
+        return borrows;
     }
 
     /** The definition that has this view's name for now. It is another only in a {@link #preview}. */

@@ -150,6 +150,30 @@ public final class Replacements {
         return List.copyOf(switches.values());
     }
 
+    /** The switches that any of these requests is pending in. */
+    List<List<ViewDef>> switchesOf(Collection<ViewDef> own) {
+        Set<Long> relations = relationsOf(pendingOf(own));
+        return switches().stream()
+                .filter(members -> members.stream().anyMatch(draft -> relations.contains(draft.relation())))
+                .toList();
+    }
+
+    /** Whether other requests than these are pending in their switches. */
+    public boolean isShared(Collection<ViewDef> own) {
+        Set<Long> others = relationsOf(requested());
+        others.removeAll(relationsOf(pendingOf(own)));
+        return !others.isEmpty()
+                && switchesOf(own).stream().flatMap(List::stream).anyMatch(draft -> others.contains(draft.relation()));
+    }
+
+    private List<ViewDef> pendingOf(Collection<ViewDef> own) {
+        return own.stream().filter(request -> isPending(request.id())).toList();
+    }
+
+    private static Set<Long> relationsOf(List<ViewDef> views) {
+        return views.stream().map(ViewDef::relation).collect(Collectors.toCollection(HashSet::new));
+    }
+
     /** The definitions that have been asked for, and have yet to switch. */
     public List<ViewDef> requested() {
         return requests.stream().map(Request::view).toList();
@@ -271,6 +295,24 @@ public final class Replacements {
         named.put(draft);
         drafts.remove(draft.relation());
         end(request -> request.view.relation() == draft.relation(), null);
+    }
+
+    /**
+     * Switches to these requests as if no others had been made, and leaves those pending. It is for a preview.
+     *
+     * @throws SqlException if they can't do without the others
+     */
+    void promoteOnly(Collection<ViewDef> own, long version) {
+        ViewNames pending = new ViewNames(pendingOf(own));
+        for (ViewDef draft : Drafts.derive(named, pending, drafts, version).all()) {
+            named.put(draft);
+            if (drafts.withId(draft.id()) != null) {
+                drafts.remove(draft.relation());
+            }
+        }
+        end(request -> pending.withId(request.view.id()) != null, null);
+        // No catalog has this version, so these drafts get ids of their own.
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, -version);
     }
 
     /** Lets go of all that belongs to a view that has been dropped. */

@@ -193,6 +193,53 @@ class ReplacementsSimulationTest {
         assertThat(succeed(two, "SELECT tax || sum FROM feed, total")).isEqualTo("25");
     }
 
+    @Test
+    void aMigrationDoesNotCopyAPendingReplacementOfItsInput() {
+        succeed(one, "CREATE TABLE a.old (id int PRIMARY KEY)");
+        succeed(one, REPLACE + "total AS SELECT sum(amount) FROM items WHERE code NOT IN (TABLE a.old)");
+        List<SqlClient.Answer> hasty = sendInVain(DOUBLE_ITEMS);
+        succeed(one, "BEGIN; " + NEGATE_TOTAL + "; DROP TABLE a.old");
+        assertThat(await(hasty).state()).isEqualTo("57014");
+        sim.network().heal();
+        succeed(one, "COMMIT");
+
+        assertThat(succeed(one, "TABLE total")).isEqualTo("-100");
+    }
+
+    @Test
+    void aMigrationConflictsWithAPendingReplacementThatWouldReadIt() {
+        succeed(one, "CREATE TABLE a.new (amount int PRIMARY KEY, code int)");
+        var _ = sendInVain(REPLACE + "other AS SELECT code FROM items");
+        succeed(one, "BEGIN; " + REPLACE + "items AS TABLE a.new");
+
+        assertThat(one.run("DROP TABLE a.item").state()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, -100", "false, 200"})
+    void aTransactionSeesOnlyItsOwnReplacements(boolean isDependentOwn, String expected) {
+        var _ = sendInVain(isDependentOwn ? DOUBLE_ITEMS : NEGATE_TOTAL);
+        succeed(one, "BEGIN; " + (isDependentOwn ? NEGATE_TOTAL : DOUBLE_ITEMS));
+
+        assertThat(succeed(one, "TABLE total")).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE total", "DROP MATERIALIZED VIEW items CASCADE; COMMIT"})
+    void aTransactionThatNeedsAPendingReplacementCannotUseIt(String use) {
+        var _ = sendInVain(REPLACE + "total AS SELECT sum(code) FROM items");
+        succeed(one, "BEGIN; " + REPLACE + "items AS SELECT code FROM a.item");
+
+        assertThat(one.run(use).state()).isEqualTo("40001");
+    }
+
+    /** Has the second session ask for a replacement that stays pending until it times out. */
+    private List<SqlClient.Answer> sendInVain(String replacement) {
+        succeed(two, "SET statement_timeout = 3000");
+        holdFills();
+        return send(two, replacement);
+    }
+
     /** No new definition gets its rows to a view store until the network is healed. */
     private void holdFills() {
         List<String> workers = sim.config().names(Role.WORKER);

@@ -45,6 +45,9 @@ public final class Definitions {
     /** The same, with the views that the transaction replaces as they will be. */
     private Catalog visible;
 
+    /** Whether a statement has been bound while {@link #visible} had other transactions' pending definitions. */
+    private boolean hasBorrowed;
+
     Definitions(Cluster cluster, LostRaces races) {
         this.cluster = cluster;
         this.races = races;
@@ -80,7 +83,9 @@ public final class Definitions {
 
     /** Adds a statement's changes, and returns what its client should be told of them. */
     List<String> add(List<CatalogChange> statement) {
+        hasBorrowed |= visible.borrows();
         Catalog before = catalog();
+        hasBorrowed |= before.borrows();
         List<CatalogChange> more =
                 statement.stream().filter(change -> !change.isGuard()).toList();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
@@ -98,7 +103,7 @@ public final class Definitions {
         }
         List<CatalogChange> remaking = isDependedOn ? replaced.remaking(overlaid) : List.of();
         if (!remaking.isEmpty()) {
-            apply(remaking);
+            remake(remaking);
         }
         apply(more);
         return remaking.stream()
@@ -107,6 +112,22 @@ public final class Definitions {
                                 + " is dropped and made again, since an old definition can't run on until the switch")
                         : Stream.empty())
                 .toList();
+    }
+
+    /** Another transaction's request may read the views that are dropped. */
+    private void remake(List<CatalogChange> remaking) {
+        boolean isShared = replaced.isSharedIn(overlaid);
+        try {
+            apply(remaking);
+        } catch (SqlException e) {
+            throw isShared ? entangled() : e;
+        }
+    }
+
+    private static SqlException entangled() {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access because another session's replacement in the same switch has not taken over");
     }
 
     /** The changes suit the replaced views' new definitions, but may drop what the old ones read, or read what they lack. */
@@ -169,8 +190,18 @@ public final class Definitions {
                 .anyMatch(change -> change instanceof CatalogChange.CreateTable(TableDef table) && table.id() == id);
     }
 
+    /**
+     * Whether the stores have this definition of a view that is about to be read.
+     *
+     * @throws SqlException if it may be made of another transaction's pending definitions
+     */
     boolean isCommitted(ViewDef view) {
-        return base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
+        boolean isCommitted =
+                base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
+        if (!isCommitted && visible.borrows()) {
+            throw entangled();
+        }
+        return isCommitted;
     }
 
     /**
@@ -179,6 +210,9 @@ public final class Definitions {
      */
     CompletableFuture<Done> prepare(Job job, SourceWork sources) {
         var _ = catalog();
+        if (hasBorrowed) {
+            throw entangled();
+        }
         filled = changes.stream()
                 .flatMap(change -> change instanceof CatalogChange.CreateTable(TableDef table)
                                 && table.source().equals(sources.target())

@@ -63,6 +63,11 @@ final class ReplacedViews {
         requests.remove(relation);
     }
 
+    /** Whether other transactions' requests would switch with these. */
+    boolean isSharedIn(Catalog catalog) {
+        return catalog.replacements().isShared(requests.values());
+    }
+
     Catalog preview(Catalog catalog) {
         return requests.isEmpty() ? catalog : catalog.preview(requests.values());
     }
@@ -159,7 +164,7 @@ final class ReplacedViews {
                 .filter(own -> catalog.replacements().isPending(own.id()))
                 .findFirst()
                 .orElse(null);
-        if (request == null || !sharesSwitch(request, catalog.replacements())) {
+        if (request == null || !isSharedIn(catalog)) {
             return Futures.done();
         }
         ViewDef present = catalog.viewOfRelation(request.relation()).orElseThrow();
@@ -169,16 +174,6 @@ final class ReplacedViews {
         // The controller's answer waits for a fresh moment, so the catalog may tell sooner.
         return CompletableFuture.anyOf(Definitions.changeCatalog(cluster, job, restating, null), awaitEndings(job))
                 .thenApply(_ -> Done.DONE);
-    }
-
-    private boolean sharesSwitch(ViewDef request, Replacements replacements) {
-        Set<Long> relations = replacements.switches().stream()
-                .map(drafts -> drafts.stream().map(ViewDef::relation).collect(Collectors.toSet()))
-                .filter(members -> members.contains(request.relation()))
-                .findFirst()
-                .orElse(Set.of());
-        return replacements.requested().stream()
-                .anyMatch(other -> relations.contains(other.relation()) && !requests.containsKey(other.relation()));
     }
 
     /** The catalog keeps only the latest endings. The requests that had anything to build end last, and all alike. */
