@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.gateway.cluster.ViewRenewal;
+import io.freshet.gateway.statement.Statements;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
@@ -231,6 +233,19 @@ class ReplacementsSimulationTest {
         succeed(one, "BEGIN; " + REPLACE + "items AS SELECT code FROM a.item");
 
         assertThat(one.run(use).state()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReaderOfWholeRowsThatRacesWithAReplacementGetsItsColumn(boolean isReaderFirst) {
+        Clients gateway = sim.node("gateway-1").instance(Clients.class);
+        ViewRenewal.start(gateway.env, gateway.controller(), () -> Statements.newId(sim.random()));
+        succeed(one, "BEGIN; " + (isReaderFirst ? WIDEN_ITEMS : FEED));
+        succeed(two, isReaderFirst ? FEED : WIDEN_ITEMS);
+        succeed(one, "COMMIT");
+        sim.runFor(ofSeconds(5));
+
+        assertThat(succeed(two, "TABLE feed")).isEqualTo("1");
     }
 
     /** Has the second session ask for a replacement that stays pending until it times out. */

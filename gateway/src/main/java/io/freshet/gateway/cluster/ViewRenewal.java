@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the views that an upgrade or a table's new column has outdated, as CREATE OR REPLACE would. Every gateway
+ * Replaces the views that an upgrade or an input's new column has outdated, as CREATE OR REPLACE would. Every gateway
  * tries, and the catalog takes the first request for each view.
  */
 public final class ViewRenewal {
