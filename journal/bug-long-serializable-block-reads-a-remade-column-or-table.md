@@ -12,4 +12,8 @@ A gateway may have the new catalog before the primary hears of the drop. For tha
 
 **Test.** `DdlAndMomentsSimulationTest.aLongBlockDoesNotReadOnPastADropOfWhatItRead`, seen failing without the fix, and `wrong/long-serializable-block-reads-a-remade-column-or-table`. No test holds back the news of a drop.
 
-**Cost.** A read in a long transaction looks up the definition of each table that it has used. That was not timed. A long `READ COMMITTED` block now gets `40001` from its next read of the source after such a drop, as a short one did.
+**Cost.** A read in a long transaction looks up the definition of each table that it has used. That was not timed.
+
+**A bug that this caused.** Another tester found that a long `READ COMMITTED` block that only reads now got `40001` after another client dropped a column that it had read (`long-read-committed-block-that-only-reads-conflicts-with-a-drop`).
+The gateway gave up such a block's earlier reads after a change of rows, but not after DDL, since it couldn't tell whose plan had been refused. It now tries the read alone, and gives the earlier ones up if that works.
+The block still can't write to that source. `aBlockThatSeesTheLatestReadsOnPastADropButDoesNotWrite` shows it.

@@ -136,6 +136,17 @@ class DdlAndMomentsSimulationTest {
         assertThat(reader.run("ROLLBACK; BEGIN READ ONLY; TABLE echo").value()).isEqualTo("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE a.old", "ALTER TABLE a.old DROP COLUMN fax"})
+    void aBlockThatSeesTheLatestReadsOnPastADropButDoesNotWrite(String migration) {
+        load("CREATE TABLE a.old (id int PRIMARY KEY, fax text)");
+        assertThat(reader.run("BEGIN; TABLE a.old; " + (SUM + "; ").repeat(10)).value())
+                .isEqualTo("5");
+        load(migration);
+        assertThat(reader.run(SUM).value()).isEqualTo("5");
+        assertThat(reader.run("DELETE FROM a.loaded; COMMIT").state()).isEqualTo("40001");
+    }
+
     @Test
     void aNewColumnThatWasMadeAgainIsAConflict() {
         reader.run("BEGIN READ ONLY; " + SUM);

@@ -52,9 +52,27 @@ record Scans(Job job, String source, List<Operation> reads) {
         }
         return within(work)
                 .exceptionallyCompose(
-                        failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) && work.outdate(source)
-                                ? alone(work)
+                        failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) && work.mayOutdate(source)
+                                ? withoutPast(work, failure)
                                 : CompletableFuture.failedFuture(failure));
+    }
+
+    /** DDL may have overtaken an earlier read or these. If it is these, the conflict stands, and the earlier ones are kept. */
+    private CompletableFuture<List<List<RowBatch>>> withoutPast(SourceWork work, Throwable conflict) {
+        if (!work.isOvertaken()) {
+            work.outdate(source);
+            return alone(work);
+        }
+        return alone(work)
+                .thenApply(rows -> {
+                    work.outdate(source);
+                    return rows;
+                })
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.hasState(failure, SqlState.UNDEFINED_TABLE)
+                                        || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN)
+                                ? conflict
+                                : failure));
     }
 
     /** Reads as part of an open transaction. */

@@ -89,15 +89,21 @@ public final class SourceWork {
         tied = true;
     }
 
-    /** Gives up what was read of a source, unless the commit depends on that, or the conflict is with DDL. */
-    boolean outdate(String source) {
-        if (source.equals(target) || prepared.contains(source) || refusals.isOvertaken()) {
-            return false;
-        }
+    /** Whether the commit can do without what was read of a source. */
+    boolean mayOutdate(String source) {
+        return !source.equals(target) && !prepared.contains(source);
+    }
+
+    /** Whether a source has refused one of the transaction's plans. */
+    boolean isOvertaken() {
+        return refusals.isOvertaken();
+    }
+
+    /** Gives up what was read of a source. */
+    void outdate(String source) {
         outdated.add(source);
         Optional.ofNullable(open.remove(source)).ifPresent(io.freshet.source.Transaction::abandon);
         histories.count();
-        return true;
     }
 
     boolean isOutdated(String source) {
