@@ -9,7 +9,7 @@
 
 **Test.** `sessions.sql`, which `SessionsTest` sends to both servers, and `bugs/sql/changing-abbreviation-counts-days-at-one-offset.sql`, in which two statements differed before.
 
-**Cost.** None that was measured.
+**Cost.** Not timed. A tester found that `WAT` in Windhoek was right before, and is now an hour off. It was the only such pair among 582, and the fix mends dozens, so it stays.
 
 **What remains.** Of 1,093 combinations of a zone and a word, 33 still differ. They look like differences between the two servers' zone data: zones that one of them links to another, `GMT` in Dublin,
 `WAT` in Windhoek, `WET` and `WEST` in Luxembourg, and `ChST`. Joda's data, which has the abbreviations, keeps neither the separate histories nor negative daylight saving, so it can't tell these cases.

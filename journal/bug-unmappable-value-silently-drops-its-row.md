@@ -11,6 +11,9 @@ The gateway checks the rows that it passes on from a followed table.
 
 I did not mark the columns as able to fail, which would be exact. A filter that may fail can't be a shared lookup, so over PostgreSQL each of Lumen's rows would have been tested once for every region.
 
+**A bug that this caused.** Another tester found that views also failed for a row that they leave out if they only passed the column through a recursion, an aggregate or a window function
+(`view-fails-for-an-unheld-value-in-a-row-that-it-leaves-out`). `DecidingColumns` now counts those only where their result decides something. A column that is in a group's key only because the table's key is still counts.
+
 **Test.** `PostgresTablesTest.aValueThatCannotBeHeldFailsWhatItsColumnDecides`. The scripts are `unmappable-value-silently-drops-its-row` and `select-star-over-an-unmappable-value-breaks-the-connection`.
 
 **Cost.** A view that filters, joins, groups or sorts by the column now fails for any row of the table that has such a value, as the manual says. It used to be right if another condition left that row out.

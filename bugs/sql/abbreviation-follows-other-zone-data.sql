@@ -3,3 +3,7 @@
 
 SET TIME ZONE 'Europe/Dublin';
 SELECT date_trunc('day', timestamptz '2026-06-15 12:00+00', 'GMT')::text;
+
+-- In Windhoek it is the other way round.
+SET TIME ZONE 'Africa/Windhoek';
+SELECT date_trunc('day', timestamptz '2026-01-15 12:00+00', 'WAT')::text;

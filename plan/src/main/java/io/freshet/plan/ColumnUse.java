@@ -23,13 +23,8 @@ public final class ColumnUse {
 
     /** The used columns of each distinct leaf. */
     public static Map<Plan, BitSet> ofScans(Plan plan) {
-        return ofScans(plan, all(plan));
-    }
-
-    /** The same, if only these columns of the result are needed. With none, they are those that decide which rows there are. */
-    public static Map<Plan, BitSet> ofScans(Plan plan, BitSet needed) {
         Map<Plan, BitSet> used = new LinkedHashMap<>();
-        collect(plan, needed, used);
+        collect(plan, all(plan), used);
         return used;
     }
 

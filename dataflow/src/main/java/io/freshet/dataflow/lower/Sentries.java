@@ -4,7 +4,6 @@ import io.freshet.dataflow.graph.Audience;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
@@ -87,7 +86,7 @@ public final class Sentries {
     }
 
     private void trace(Plan plan, BitSet needed, BitSet views) {
-        ColumnUse.ofScans(plan, needed).forEach((leaf, used) -> {
+        DecidingColumns.ofLeaves(plan, needed).forEach((leaf, used) -> {
             if (followed.contains(leaf)) {
                 add(ofScans.computeIfAbsent(leaf, _ -> new Readers()), used, views);
             } else if (leaf instanceof Plan.ViewScan scan) {

@@ -89,13 +89,22 @@ class PostgresTablesTest {
                 "SELECT id FROM $.t WHERE v = '{2}'",
                 "SELECT a.id FROM $.t a JOIN $.t b USING (v)",
                 "SELECT count(*) FROM $.t GROUP BY v",
-                "SELECT id, rank() OVER (ORDER BY v) FROM $.t");
+                "SELECT id, rank() OVER (ORDER BY v) FROM $.t",
+                "SELECT id FROM $.t GROUP BY id HAVING max(v) > '{1}'",
+                "WITH RECURSIVE r AS (SELECT id, v, v AS w FROM $.t"
+                        + " UNION ALL SELECT id + 10, v, v FROM r WHERE w > '{1}' AND id < 10) SELECT id FROM r");
+        List<String> spared = List.of(
+                "SELECT * FROM $.t WHERE id = 1",
+                "SELECT max(v) FROM $.t WHERE id = 1",
+                "SELECT id, lag(v) OVER (ORDER BY id) FROM $.t WHERE id = 1",
+                "WITH RECURSIVE r AS (SELECT * FROM $.t WHERE id = 1"
+                        + " UNION ALL SELECT t.* FROM $.t JOIN r ON t.id = r.id + 2) TABLE r");
         try (Following source =
                 start("unheld", "CREATE TABLE t (id int PRIMARY KEY, v int[])", "INSERT INTO t VALUES (1, '{1}')")) {
             queries.forEach(query -> source.createView("unheld_" + queries.indexOf(query), query));
             source.createView("unheld_all", ALL);
             source.createView("unheld_over", "SELECT id FROM unheld_all WHERE v > '{1}'");
-            source.createView("unheld_first", "SELECT * FROM $.t WHERE id = 1");
+            spared.forEach(query -> source.createView("unheld_spared_" + spared.indexOf(query), query));
             source.createView("unheld_ids", "SELECT id FROM $.t ORDER BY id % 2 LIMIT 5");
 
             source.write("INSERT INTO t VALUES (2, '{{1},{2}}')");
@@ -107,7 +116,7 @@ class PostgresTablesTest {
                     .flatMap(reads -> reads)
                     .forEach(read -> assertThatThrownBy(() -> source.read(read), read)
                             .hasMessageContaining("unheld.t.v has a value that can't be mapped"));
-            source.assertSame("unheld_first", "SELECT * FROM $.t WHERE id = 1");
+            spared.forEach(query -> source.assertSame("unheld_spared_" + spared.indexOf(query), query));
             source.assertSame("unheld_ids", "SELECT id FROM $.t");
 
             source.write("UPDATE t SET v = '{2}' WHERE id = 2");
