@@ -25,3 +25,6 @@ My first `InheritedOrders.ignored` blanked only the keys that decide. With those
 **Cost.** Nothing changes in how a view is computed, and nothing was timed. A view whose ordering column was already dropped fails with `55000` after the upgrade.
 That includes one whose window never had a tie, unless a table's key proves it. Where such a window reads a set-returning function over a view or a table of Freshet's without a key,
 no column of that input can be dropped, as was already so with `row_number()` and `array_agg`.
+
+**Still open.** A tester showed that this last cost also hits a window with an order of its own (`window-over-a-set-returning-function-pins-every-column`), where the release let the column go.
+Nothing proves that such an order leaves no ties, and without the column two rows' results would be interleaved. A refusal is better than that, so the fix stays.
