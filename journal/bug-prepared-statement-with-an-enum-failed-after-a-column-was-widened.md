@@ -12,4 +12,4 @@ If planning fails and a declared enum has changed, `Preparer` declares it again,
 
 **Test.** `PostgresMigrationsTest.aPreparedStatementThatTakesAnEnumOutlivesAWidenedColumn`, the test after it, and the script.
 
-**Cost.** Once its declared enum has changed, a statement is bound in vain at each execution. One that meets no column of the enum still plans, and so keeps the labels of its Parse: a new one gives `22P02`.
+**Cost.** Once its declared enum has changed, a statement is bound in vain at each execution. One that met no column of the enum still planned, and so kept the labels of its Parse. Both were [mended later](bug-declared-enum-parameter-keeps-its-old-labels.md).

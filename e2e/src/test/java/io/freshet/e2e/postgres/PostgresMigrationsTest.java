@@ -297,6 +297,43 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     }
 
     @Test
+    void aDeclaredEnumThatMeetsNoColumnTakesTheLabelsOfItsOwnSource() throws SQLException {
+        String schema = "CREATE TYPE phase AS ENUM ('new', 'sent'); CREATE TABLE t (id int PRIMARY KEY, phase phase)";
+        try (Following other = start("phases_a", schema);
+                Following source = start("phases_b", schema);
+                Connection session = Following.freshet().connect(1)) {
+            other.read("TABLE phases_a.t");
+            source.read("TABLE phases_b.t");
+            String query = " AS SELECT enum_range($1)::text, $1 < ALL ($2)";
+            Following.rows(
+                    session,
+                    "PREPARE a (phases_a.phase, phases_a.phase[])" + query,
+                    "PREPARE b (phases_b.phase, phases_b.phase[])" + query);
+            source.write(
+                    "ALTER TYPE phase ADD VALUE 'paid'",
+                    "ALTER TYPE phase RENAME VALUE 'new' TO 'x'; ALTER TYPE phase RENAME VALUE 'sent' TO 'new';"
+                            + "ALTER TYPE phase RENAME VALUE 'x' TO 'sent'; INSERT INTO t VALUES (1, 'paid')");
+            source.read("TABLE phases_b.t");
+            assertThat(Following.rows(session, "EXECUTE a ('new', '{sent}')")).containsExactly("{new,sent}|t");
+            assertThat(Following.rows(session, "EXECUTE b ('new', '{sent}')")).containsExactly("{sent,new,paid}|f");
+
+            source.write("ALTER TYPE phase RENAME TO stage", "INSERT INTO t VALUES (2, 'paid')");
+            source.read("TABLE phases_b.t");
+            assertThat(Following.rows(session, "EXECUTE b ('new', '{paid}')")).containsExactly("{sent,new,paid}|t");
+
+            run("ALTER SOURCE phases_a RESYNC");
+            other.write("ALTER TYPE phase ADD VALUE 'lost'", "INSERT INTO t VALUES (1, 'lost')");
+            other.read("TABLE phases_a.t");
+            assertThat(Following.rows(session, "EXECUTE a ('new', '{lost}')")).containsExactly("{new,sent,lost}|t");
+
+            source.write("ALTER TABLE t DROP phase", "INSERT INTO t VALUES (3)");
+            source.read("TABLE phases_b.t");
+            assertThatThrownBy(() -> Following.rows(session, "EXECUTE b ('new', '{paid}')"))
+                    .hasMessageContaining("cached plan");
+        }
+    }
+
+    @Test
     void aParentIsReadWithItsChildrenUnlessOnlyIsWritten() {
         String only = "SELECT * FROM ONLY $.t";
         try (Following source = start(

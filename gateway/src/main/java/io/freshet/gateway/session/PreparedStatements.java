@@ -14,6 +14,8 @@ import java.util.Optional;
 final class PreparedStatements {
     private static final int MAX_STATEMENTS = 20_000;
 
+    final DeclaredEnums enums = new DeclaredEnums();
+
     private final Map<String, PreparedStatement> byName = new HashMap<>(2);
     private final Claim memory = new Claim();
 
@@ -57,7 +59,8 @@ final class PreparedStatements {
         }
         CachedStatement cached = statement.statement();
         if (cached != null && !statements.owns(cached)) {
-            statement = new PreparedStatement(statements.adopt(cached), statement.shape(), statement.bytes());
+            statement = new PreparedStatement(
+                    statements.adopt(cached), statement.declared(), statement.shape(), statement.bytes());
             byName.put(name, statement);
         }
         return statement;

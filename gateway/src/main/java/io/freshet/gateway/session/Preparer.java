@@ -9,7 +9,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.Shape;
-import io.freshet.gateway.system.SystemCatalog;
+import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import java.util.List;
@@ -61,10 +61,14 @@ final class Preparer {
                 job.memory().release(), statement == null ? 0 : (long) BYTES_PER_CHARACTER * statement.length());
         if (statement == null || !isPlanned(statement)) {
             return CompletableFuture.completedFuture(
-                    new PreparedStatement(statement, new Shape(declared, null), bytes));
+                    new PreparedStatement(statement, declared, new Shape(declared, null), bytes));
         }
         session.transactions.current().noteQuery();
-        return plan(job, statement).thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
+        if (declared.stream().anyMatch(Shape::isEnum)) {
+            session.prepared.enums.note(declared, session.transactions.current().catalog());
+        }
+        return plan(job, statement)
+                .thenApply(planned -> new PreparedStatement(statement, declared, planned.shape(), bytes));
     }
 
     /**
@@ -94,29 +98,32 @@ final class Preparer {
         if (!prepared.shape().takesAnEnum()) {
             return CompletableFuture.completedFuture(prepared);
         }
-        return relabel(job, prepared, statement).exceptionallyCompose(failure -> {
-            job.checkpoint();
-            // An enum that the client declared has the labels of the Parse, and so may no longer suit the columns.
-            List<SqlType> present = statement.declared().stream()
-                    .map(type -> Shape.isEnum(type)
-                            ? SystemCatalog.enumWithOid(session.caller, type.oid())
-                                    .orElse(type)
-                            : type)
-                    .toList();
-            return present.equals(statement.declared())
-                    ? CompletableFuture.failedFuture(failure)
-                    : session.server
-                            .statements()
-                            .declare(job, statement, present)
-                            .thenCompose(again -> relabel(job, prepared, again));
-        });
+        Catalog catalog = session.transactions.current().catalog();
+        List<SqlType> latest = session.prepared.enums.latest(prepared.declared(), catalog);
+        if (latest.equals(prepared.declared())) {
+            return relabel(job, prepared, statement);
+        }
+        return session.server
+                .statements()
+                .declare(job, statement, latest)
+                .thenCompose(again -> relabel(job, prepared, again))
+                .exceptionallyCompose(failure -> {
+                    job.checkpoint();
+                    // An OID also stands for another source's enum of that name, which may not have changed.
+                    return DeclaredEnums.areInUse(prepared.declared(), catalog)
+                            ? relabel(job, prepared, statement)
+                            : CompletableFuture.failedFuture(failure);
+                });
     }
 
     private CompletableFuture<PreparedStatement> relabel(
             Job job, PreparedStatement prepared, CachedStatement statement) {
         return plan(job, statement)
                 .thenApply(planned -> new PreparedStatement(
-                        statement, prepared.shape().withLabelsOf(planned.shape()), prepared.bytes()));
+                        statement,
+                        prepared.declared(),
+                        prepared.shape().withLabelsOf(planned.shape(), prepared.declared()),
+                        prepared.bytes()));
     }
 
     private static boolean isPlanned(CachedStatement statement) {

@@ -255,7 +255,7 @@ final class Reads {
         session.portals.checkFree(cursor.name());
         return rows(job, text, cursor.rows(), execution).thenApply(rows -> {
             Portal portal = new Portal(
-                    new PreparedStatement(null, new Shape(List.of(), rows.columns()), 0),
+                    new PreparedStatement(null, List.of(), new Shape(List.of(), rows.columns()), 0),
                     List.of(),
                     cursor.binary() ? Formats.BINARY : Formats.TEXT);
             portal.rows = rows;

@@ -1,13 +1,11 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.expr.SqlType;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.ast.Statement;
 import java.lang.ref.SoftReference;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +64,6 @@ public final class CachedStatement {
     /** The highest {@code $n} in it. */
     public int parameters() {
         return parsed.parameters();
-    }
-
-    /** The types that its client has declared for its parameters. */
-    public List<SqlType> declared() {
-        return key.declared();
     }
 
     public int length() {

@@ -1,6 +1,7 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
 import java.util.List;
@@ -41,16 +42,16 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
         return parameters.stream().anyMatch(Shape::isEnum);
     }
 
-    /** With the labels that the enums among its parameters have in a later shape. */
-    public Shape withLabelsOf(Shape later) {
+    /** With the labels that the enums among its parameters have in a later shape. A declared one may have been renamed, too. */
+    public Shape withLabelsOf(Shape later, List<SqlType> declared) {
         return parameters.size() != later.parameters.size()
                 ? this
                 : new Shape(
                         IntStream.range(0, parameters.size())
-                                .mapToObj(i -> (areAlike(parameters.get(i), later.parameters.get(i))
-                                                ? later.parameters
-                                                : parameters)
-                                        .get(i))
+                                .mapToObj(i -> (i < declared.size() && isEnum(declared.get(i)))
+                                                || areAlike(parameters.get(i), later.parameters.get(i))
+                                        ? later.parameters.get(i)
+                                        : parameters.get(i))
                                 .toList(),
                         columns);
     }
