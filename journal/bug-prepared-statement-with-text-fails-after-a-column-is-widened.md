@@ -1,13 +1,13 @@
 # A prepared statement with a text parameter fails after a column is widened
 
-Open. Found by a tester.
+Found by a tester.
 
 **How it showed.** In a database whose collation is not C, a statement with an inferred text, jsonb or citext parameter gives 0A000 for good once another parameter's column is widened.
 
-**Cause.** `Shape.isDeclarable` wants `SqlType.ofOid` to equal the parameter's type, which carries a collation, so the statement is not planned again with its first types. The code reads that way, but no experiment has confirmed it.
+**Cause.** `Shape.isDeclarable` wanted `SqlType.ofOid` to equal the parameter's type, which carries a collation, so the statement was not planned again with its first types.
 
-**Fix.** None was attempted: the session ran out of time. An untried idea: Accept any type that has stayed as it is, as for enums, after checking that declaring it keeps its collation.
+**Fix.** `Shape.declarationFor`. A type that would still be inferred is declared as it is. One whose column has changed, such as `text` to `citext`, is declared by its OID alone, as a client would, and so takes its collation from the statement. No attempt failed.
 
-**Test.** `bugs/promise/prepared-statement-with-text-fails-after-a-column-is-widened.py`, listed in `bugs/open.txt`.
+**Test.** `PostgresMigrationsTest.aPreparedStatementKeepsItsCollationWhenColumnsChangeTheirTypes`, seen failing without the fix, and `bugs/promise/prepared-statement-with-text-fails-after-a-column-is-widened.py`.
 
-**Cost.** None yet.
+**Cost.** None for a statement whose types have not changed. It still gives `0A000` if the parameter's own column changes from an enum, or from `money` in a locale other than C, to another type.

@@ -282,6 +282,26 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     }
 
     @Test
+    void aPreparedStatementKeepsItsCollationWhenColumnsChangeTheirTypes() throws SQLException {
+        try (Following source = Following.inEnglish("prepared_english", Following.shared(1), true);
+                Connection session = Following.freshet().connect(1)) {
+            source.write(
+                    "CREATE EXTENSION citext; CREATE TABLE t (id int PRIMARY KEY, name text, doc jsonb)",
+                    "INSERT INTO t VALUES (1, 'B', '1')");
+            run(source.servers.createSource(source.name));
+            source.read("TABLE prepared_english.t");
+            Following.rows(
+                    session,
+                    "PREPARE p AS SELECT name > $2, name = $2, $2 < 'B' FROM prepared_english.t WHERE id > $1 AND doc = $3");
+            for (String change : List.of("id TYPE bigint", "name TYPE citext")) {
+                source.write("ALTER TABLE t ALTER " + change);
+                source.read("TABLE prepared_english.t");
+                assertThat(Following.rows(session, "EXECUTE p (0, 'b', '1')")).containsExactly("t|f|t");
+            }
+        }
+    }
+
+    @Test
     void aParameterThatIsDeclaredAsAnEnumOutlivesANewLabel() throws SQLException {
         try (Following source = start(
                         "declared_labels",

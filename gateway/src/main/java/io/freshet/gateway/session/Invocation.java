@@ -25,7 +25,7 @@ record Invocation(
         Formats formats,
         boolean last,
         boolean prepared) {
-    Invocation of(CachedStatement other) {
-        return new Invocation(other, types, parameters, promised, formats, last, prepared);
+    Invocation of(CachedStatement other, List<SqlType> declared) {
+        return new Invocation(other, declared, parameters, promised, formats, last, prepared);
     }
 }

@@ -110,15 +110,18 @@ final class StatementRunner {
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
         session.transactions.checkQueuedWrites();
         return names.plan(job, invocation.statement()).thenCompose(planned -> {
-            if (!invocation.prepared() || !planned.shape().hasDriftedFrom(invocation.types())) {
+            List<SqlType> types = invocation.prepared()
+                    ? planned.shape().declarationFor(invocation.types()).orElse(null)
+                    : null;
+            if (types == null) {
                 return run(job, invocation, planned);
             }
             // A column has changed its type, but parameters keep those that they were prepared with.
             return session.server
                     .statements()
-                    .declare(job, invocation.statement(), invocation.types())
-                    .thenCompose(declared ->
-                            names.plan(job, declared).thenCompose(again -> run(job, invocation.of(declared), again)));
+                    .declare(job, invocation.statement(), types)
+                    .thenCompose(declared -> names.plan(job, declared)
+                            .thenCompose(again -> run(job, invocation.of(declared, types), again)));
         });
     }
 

@@ -26,16 +26,25 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
                                 columns.get(i).name().equals(promised.get(i).name()));
     }
 
-    /** Whether this shape infers other types for parameters than these, and declaring these would change no others. */
-    public boolean hasDriftedFrom(List<SqlType> types) {
-        return types.size() == parameters.size()
-                && !types.equals(parameters)
-                && IntStream.range(0, types.size()).allMatch(i -> isDeclarable(types.get(i), parameters.get(i)));
+    /** If this shape infers other types for parameters than these, what to declare so that their values keep their meaning. */
+    public Optional<List<SqlType>> declarationFor(List<SqlType> types) {
+        if (types.size() != parameters.size() || types.equals(parameters)) {
+            return Optional.empty();
+        }
+        List<SqlType> declaration = IntStream.range(0, types.size())
+                .mapToObj(i -> declarationFor(types.get(i), parameters.get(i)))
+                .flatMap(Optional::stream)
+                .toList();
+        return declaration.size() == types.size() ? Optional.of(declaration) : Optional.empty();
     }
 
-    /** An OID must describe the type in full, unless it is an enum that has stayed as it is. */
-    private static boolean isDeclarable(SqlType type, SqlType inferred) {
-        return isEnum(type) ? type.equals(inferred) : SqlType.ofOid(type.oid()).equals(Optional.of(type));
+    /** Unless a type has stayed as it is, its OID must describe all of it but a collation, which the statement supplies. */
+    private static Optional<SqlType> declarationFor(SqlType type, SqlType inferred) {
+        if (type.equals(inferred)) {
+            return Optional.of(type);
+        }
+        SqlType bare = type.scalar().detail() instanceof TypeDetail.DatabaseCollation ? type.withDetail(null) : type;
+        return SqlType.ofOid(type.oid()).filter(bare.with(null)::equals);
     }
 
     public boolean takesAnEnum() {
