@@ -22,6 +22,10 @@ public sealed interface CatalogChange {
     @Tag(2)
     record AlterSource(SourceDef source) implements CatalogChange {}
 
+    /** Fails unless this is still the source's definition. An {@link AlterSource} alone would undo any that came between. */
+    @Tag(42)
+    record RequireSource(SourceDef source) implements CatalogChange {}
+
     /** Drops a PostgreSQL source with its tables. */
     @Tag(3)
     record DropSource(long id) implements CatalogChange {}

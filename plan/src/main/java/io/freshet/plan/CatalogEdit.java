@@ -32,6 +32,11 @@ final class CatalogEdit {
                 case CatalogChange.CreateSource(SourceDef source) -> create(source);
                 case CatalogChange.AlterSource(SourceDef source) ->
                     followed(source.id()).ifPresent(old -> next.followed.put(old.name(), source));
+                case CatalogChange.RequireSource(SourceDef source) -> {
+                    if (followed(source.id()).filter(source::equals).isEmpty()) {
+                        throw changedMeanwhile("source " + source.name());
+                    }
+                }
                 case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
                 case CatalogChange.CreateTable(TableDef table) -> create(table);
                 case CatalogChange.AlterTable(TableDef table) -> alter(table);

@@ -11,6 +11,7 @@ import io.freshet.plan.CatalogChange.CreateView;
 import io.freshet.plan.CatalogChange.DropTable;
 import io.freshet.plan.CatalogChange.DropView;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -50,6 +51,24 @@ class CatalogTest {
                 catalog,
                 new CreateTable(new TableDef(4, "orders", "t", COLUMNS, List.of(0))),
                 SqlState.DUPLICATE_TABLE);
+    }
+
+    @Test
+    void aChangeOfASourceDoesNotUndoOneThatOvertookIt() {
+        SourceDef source = new SourceDef(7, "shop", List.of(), "p", 0, 0);
+        SourceDef moved = source.on(List.of(new SourceDef.Server("host", 5432, "db", "user", "", Map.of())));
+        Catalog before = empty.apply(new CatalogChange.CreateSource(source));
+        for (List<SourceDef> race : List.of(List.of(source.resynced(), moved), List.of(moved, source.resynced()))) {
+            Catalog after = before.apply(source.changesTo(race.getFirst()));
+            assertThat(after.followed("shop")).contains(race.getFirst());
+            assertThatThrownBy(() -> after.apply(source.changesTo(race.getLast())))
+                    .isInstanceOfSatisfying(
+                            SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+            // Stored logs hold it with no guard.
+            assertThat(after.apply(new CatalogChange.AlterSource(race.getLast()))
+                            .followed("shop"))
+                    .contains(race.getLast());
+        }
     }
 
     @Test

@@ -72,7 +72,7 @@ public final class PostgresSources {
         SourceDef moved = source.on(servers(primary, standbys));
         try (Sessions sessions = new Sessions(config)) {
             return new Outcome(
-                    List.of(new CatalogChange.AlterSource(moved)),
+                    source.changesTo(moved),
                     Prerequisites.check(sessions, moved, false).notices());
         }
     }

@@ -8,7 +8,6 @@ import io.freshet.gateway.transaction.Definitions;
 import io.freshet.gateway.transaction.LostRaces;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.PostgresSources;
 import io.freshet.sql.ast.SourceStatement;
@@ -53,9 +52,7 @@ final class SourceChanges {
                 commit(
                         job,
                         new PostgresSources.Outcome(
-                                List.of(new CatalogChange.AlterSource(
-                                        source.get().resynced())),
-                                List.of()));
+                                source.get().changesTo(source.get().resynced()), List.of()));
             case SourceStatement.SetHold(boolean installed, String owner) ->
                 // It can't be called back, so a cancel must not be answered while it may yet take effect.
                 job.offloadToTheEnd(() -> {
