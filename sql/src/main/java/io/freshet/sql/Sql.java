@@ -26,6 +26,11 @@ public final class Sql {
         return Parser.parse(text);
     }
 
+    /** Whether a text's first word is COMMIT or END. It reads no further, and never fails. */
+    public static boolean startsWithCommit(String text) {
+        return Parser.startsWithCommit(text);
+    }
+
     /** About the most memory that a text takes while it is parsed and bound. Finding that out takes none. */
     public static long memoryFor(String text) {
         return (long) BYTES_PER_TOKEN * Parser.countTokens(text) + (long) BYTES_PER_CHARACTER * text.length();

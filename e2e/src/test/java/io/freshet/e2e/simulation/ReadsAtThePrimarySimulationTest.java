@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables that are read at their primary, beside moments and frontiers. Each shipment is inserted after its order. */
@@ -142,6 +143,31 @@ class ReadsAtThePrimarySimulationTest {
         sim.runUntil(() -> !answers.isEmpty());
         assertThat(answers.getFirst().state()).isNull();
         assertThat(succeed("SELECT sum(id) FROM a.notes")).isEqualTo("16");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, /* a /* b */ */ COMMIT", "0, ;end", "1500, COMMIT"})
+    void soDoesAPipelineWhoseCommitIsHardToSee(int lateMillis, String commit) {
+        List<String> voters = shipAndPause();
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        client.pipe("BEGIN", JOINING_WRITE);
+        if (lateMillis > 0) {
+            sim.runFor(ofMillis(lateMillis));
+        }
+        client.pipe(commit);
+        client.sync(answers::add);
+        sim.runFor(ofSeconds(2));
+        voters.forEach(voter -> sim.node(voter).resume());
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(answers.getFirst().state()).isNull();
+        assertThat(service.run("SELECT count(*) FROM a.notes").value()).isEqualTo("1");
+    }
+
+    @Test
+    void aPipelineThatLeavesItsBlockOpenDoesNotWait() {
+        shipAndPause();
+        client.pipe("BEGIN", JOINING_WRITE, "/* COMMIT */ SELECT 1", "/* COMMIT");
+        assertThat(sim.<SqlClient.Answer>await(client::sync).state()).isEqualTo("40001");
     }
 
     @Test

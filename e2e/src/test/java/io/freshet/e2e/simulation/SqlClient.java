@@ -101,6 +101,24 @@ final class SqlClient {
         });
     }
 
+    /** Sends statements by the extended protocol, with no Sync. It must be logged in. */
+    void pipe(String... statements) {
+        SqlSocket socket = Check.notNull(connection, "a connection").socket;
+        for (String sql : statements) {
+            socket.send(message('P', "\0" + sql + "\0\0\0"));
+            socket.send(message('B', "\0".repeat(8)));
+            socket.send(message('E', "\0".repeat(5)));
+        }
+    }
+
+    /** Ends a pipeline. Its answer keeps an error that has come earlier. */
+    void sync(Consumer<Answer> callback) {
+        Connection open = Check.notNull(connection, "a connection");
+        Answer earlier = open.answer;
+        open.request(message('S', ""), callback);
+        open.answer = earlier;
+    }
+
     void hangUp() {
         if (connection != null) {
             connection.socket.close();

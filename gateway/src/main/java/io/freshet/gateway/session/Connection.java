@@ -213,7 +213,8 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         life.checkpoint();
         return session.step(session.transactions::settle)
                 .handle((_, earlier) -> earlier != null ? earlier : failure)
-                .thenCompose(first -> session.rerun.outlastAbsence(first, session.rerun::isCommitAhead))
+                .thenCompose(first -> session.rerun.outlastAbsence(
+                        first, () -> session.rerun.isCommitAhead() || (!endsWithReady && session.rerun.isMoreToCome())))
                 .thenApply(first -> {
                     if (session.rerun.rewind(first)) {
                         return Done.DONE;

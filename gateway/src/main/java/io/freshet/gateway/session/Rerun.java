@@ -4,6 +4,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.wire.Frontend;
+import io.freshet.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,6 @@ final class Rerun {
 
     private static final Pattern NO_WRITE = Pattern.compile(
             "\\s*(select|values|table|show|set|begin|commit|declare|fetch|close)\\b", Pattern.CASE_INSENSITIVE);
-
-    private static final Pattern COMMIT = Pattern.compile("\\s*(commit|end)\\b", Pattern.CASE_INSENSITIVE);
 
     private final Session session;
     private final List<Frontend.Request> requests = new ArrayList<>();
@@ -127,7 +126,7 @@ final class Rerun {
     /**
      * Call it before {@link #rewind}. A moment that lacked a source is worth another try only once the source is back.
      *
-     * @param commitFollows whether a COMMIT is among the statements that have arrived
+     * @param commitFollows whether a COMMIT is among the statements that have arrived, or may be arriving
      * @return the failure, or what ended the wait for the source
      */
     CompletableFuture<Throwable> outlastAbsence(Throwable failure, BooleanSupplier commitFollows) {
@@ -144,10 +143,15 @@ final class Rerun {
     /** Whether a COMMIT is among the pipeline's messages that have arrived. */
     boolean isCommitAhead() {
         return session.inbox.upToSync().anyMatch(request -> switch (request) {
-            case Frontend.Parse parse -> COMMIT.matcher(parse.sql()).lookingAt();
+            case Frontend.Parse parse -> Sql.startsWithCommit(parse.sql());
             case Frontend.Bind bind -> session.prepared.commits(bind.statement());
             default -> false;
         });
+    }
+
+    /** Whether the pipeline's end has yet to be read, and its client has asked for no answer. A long one's COMMIT is out of sight. */
+    boolean isMoreToCome() {
+        return !session.inbox.hasSync() && session.inbox.upToSync().noneMatch(Frontend.Flush.class::isInstance);
     }
 
     /** If this is a conflict that the client needn't see, takes the session back to the mark, and says so. */

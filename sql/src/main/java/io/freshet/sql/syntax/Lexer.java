@@ -40,6 +40,17 @@ final class Lexer {
         lexer.add(Kind.END, "", text.length());
     }
 
+    /** Whether the text starts with this keyword, after any comments and empty statements. It reads no further. */
+    static boolean startsWith(String text, String keyword) {
+        Lexer lexer = new Lexer(text, _ -> {});
+        for (lexer.skipSpace(); lexer.peek(0) == ';'; lexer.skipSpace()) {
+            lexer.at++;
+        }
+        char after = lexer.peek(keyword.length());
+        return text.regionMatches(true, lexer.at, keyword, 0, keyword.length())
+                && !(startsName(after) || isDigit(after) || after == '$');
+    }
+
     private void token() {
         int start = at;
         char c = peek(0);

@@ -66,6 +66,15 @@ public final class Parser {
         return count[0];
     }
 
+    public static boolean startsWithCommit(String text) {
+        try {
+            return Lexer.startsWith(text, "commit") || Lexer.startsWith(text, "end");
+        } catch (SqlException _) {
+            // A comment has no end, which is reported when the text is parsed.
+            return false;
+        }
+    }
+
     public static SqlException tooManyColumns(String what) {
         return new SqlException(SqlState.TOO_MANY_COLUMNS, what + " can have at most " + MAX_COLUMNS + " columns");
     }
