@@ -67,10 +67,14 @@ class ReplacementsSimulationTest {
 
     @Test
     void aViewOfANewColumnShowsNoRowsBeforeTheSwitch() {
-        assertThat(succeed(one, ADD_TAXES + "; TABLE taxes")).isEqualTo("20");
-        holdFills();
+        succeed(one, "CREATE TABLE b.rate (parts int PRIMARY KEY); INSERT INTO b.rate VALUES (5)");
+        String byRate = ADD_TAXES.replace("5 AS tax FROM a.item", "parts AS tax FROM a.item, b.rate");
+        assertThat(succeed(one, byRate + "; TABLE taxes")).isEqualTo("20");
+        List<String> workers = sim.config().names(Role.WORKER);
+        sim.network().cut((from, to) -> workers.contains(from) && to.startsWith("b-"));
         List<SqlClient.Answer> commit = send(one, "COMMIT");
-        assertThat(two.run("SET statement_timeout = 500; TABLE taxes").state()).isEqualTo("57014");
+        assertThat(two.run("TABLE taxes").state()).isEqualTo("55000");
+        assertThat(commit).isEmpty();
         sim.network().heal();
 
         assertThat(await(commit).state()).isNull();
