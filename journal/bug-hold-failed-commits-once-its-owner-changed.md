@@ -14,3 +14,5 @@ to the source's role, which took that from the first installer. `REASSIGN OWNED`
 **Test.** Two in `HoldTest`, which gave 42501 before, and `bugs/promise/hold-fails-the-applications-commits-once-its-owner-changes.py`.
 
 **Cost.** A subtransaction that writes nothing, in each commit that sets the trigger off. It was not timed. After such a `REASSIGN OWNED` the hold has no effect until it is removed and installed again.
+
+`hold-has-no-effect-after-its-owner-changes` shows what is left after `REASSIGN OWNED`, and is expected to fail.
