@@ -16,3 +16,7 @@ to the source's role, which took that from the first installer. `REASSIGN OWNED`
 **Cost.** A subtransaction that writes nothing, in each commit that sets the trigger off. It was not timed. After such a `REASSIGN OWNED` the hold has no effect until it is removed and installed again.
 
 `hold-has-no-effect-after-its-owner-changes` shows what is left after `REASSIGN OWNED`, and is expected to fail.
+
+**A bug that this caused.** Another tester found that `DROP SOURCE` could no longer remove a hold whose schema had stayed with its installer (`drop-source-leaves-a-hold-that-it-used-to-remove`).
+The schema now passes on if the installer is in the source's role (`theSourcesRoleRemovesAHoldThatOneOfItsMembersInstalled`). After two installs by different roles it must stay, so that case is open.
+A hold that is left behind, with a notice, is better than failed commits, so the fix stays.

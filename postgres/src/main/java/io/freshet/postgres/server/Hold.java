@@ -103,10 +103,11 @@ public record Hold(SourceDef source, long owner) {
             SELECT tgrelid, tgrelid::regclass, proname, tgname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
             WHERE starts_with(tgname, '%s') AND tgparentid = 0""";
 
-    /** A schema's former owner loses the use of it, and so do the functions that run with that role's privileges. */
+    /** A schema's former owner loses the use of it, unless it is in the new one, and so do the functions that run as that role. */
     private static final String OWNER_IS_NEEDED = """
             SELECT EXISTS (SELECT FROM pg_namespace n JOIN pg_proc ON pronamespace = n.oid JOIN pg_roles r ON r.oid = proowner
-                           WHERE nspname = '%s' AND prosecdef AND proowner = nspowner AND NOT rolsuper)""";
+                           WHERE nspname = '%s' AND prosecdef AND proowner = nspowner AND NOT rolsuper
+                           AND NOT EXISTS (SELECT FROM pg_roles heir WHERE heir.rolname = %s AND pg_has_role(r.oid, heir.oid, 'USAGE')))""";
 
     /** Waiting for a table's lock makes its readers and writers queue behind, so the wait is short, and is tried again. */
     private static final String PATIENCE = "SET lock_timeout = '50ms'";
@@ -177,14 +178,12 @@ public record Hold(SourceDef source, long owner) {
                                 + TRIGGER.formatted(schema(), function, table.sqlName(), guard));
             }
         }
-        if (primary.one(OWNER_IS_NEEDED.formatted(schema()), row -> row.getBoolean(1))) {
+        String role = source.servers().getFirst().user();
+        if (primary.one(OWNER_IS_NEEDED.formatted(schema(), Session.literal(role)), row -> row.getBoolean(1))) {
             return;
         }
         // This lets the source's own role remove a hold that another has installed.
-        ifAllowed(
-                primary,
-                "ALTER SCHEMA " + schema() + " OWNER TO "
-                        + Session.identifier(source.servers().getFirst().user()));
+        ifAllowed(primary, "ALTER SCHEMA " + schema() + " OWNER TO " + Session.identifier(role));
     }
 
     /**

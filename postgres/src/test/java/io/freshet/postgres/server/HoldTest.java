@@ -104,6 +104,28 @@ class HoldTest {
     }
 
     @Test
+    void theSourcesRoleRemovesAHoldThatOneOfItsMembersInstalled() throws Exception {
+        Hold hold = holdFor("group_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE ROLE group_source; CREATE ROLE group_member IN ROLE group_source;
+                    GRANT CREATE ON DATABASE %s TO group_member; CREATE TABLE t (id int PRIMARY KEY);
+                    ALTER TABLE t OWNER TO group_member; CREATE PUBLICATION p FOR TABLE t""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
+            Layout layout = Publication.describe(session, "p").layout();
+            session.execute("SET ROLE group_member");
+            hold.install(session, layout);
+            session.execute("RESET ROLE");
+            assertThat(writeLocksTheGate(session, hold)).isTrue();
+
+            session.execute("SET ROLE group_source");
+            hold.remove(session);
+
+            assertThat(session.<Long>one("SELECT count(*) FROM pg_trigger", row -> row.getLong(1)))
+                    .isZero();
+        }
+    }
+
+    @Test
     void writesPassWhenTheFunctionsGoToARoleThatCannotReachTheGate() throws Exception {
         Hold hold = holdFor("left_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
