@@ -16,8 +16,10 @@ Lumen at full size, steady, for 30 s after 30 s of warming up. Each commit took 
 | `6086a119` beside it | 15.4, 15.1, 15.3 | 80, 74, 72 | 157, 154, 135 |
 | `8c1eade8`: also the patience with huge rows and live leaders | 15.7, 16.0, 16.3 | 76, 74, 77 | 279, 160, 285 |
 | `6086a119` beside it | 15.4, 16.1, 15.6 | 73, 81, 73 | 160, 171, 197 |
+| `983a9cb1`: also the races of DDL. The sentries of followed tables have no part in this load. | 15.6, 15.0, 15.7 | 70, 68, 73 | 111, 117, 128 |
+| `6086a119` beside it | 15.1, 15.5, 15.2 | 72, 72, 72 | 152, 174, 156 |
 
-The medians of the cores are 3%, 2%, 6%, 2%, 4% and 3% above the release's. The third and the fifth are outside the spread of the runs beside them, and the gateways have the largest part of that. No answer was wrong. The five runs with a p99
+The medians of the cores are 3%, 2%, 6%, 2%, 4%, 3% and 3% above the release's. The third and the fifth are outside the spread of the runs beside them, and the gateways have the largest part of that. No answer was wrong. The five runs with a p99
 over 100 ms had a busy host, but the one with 96 ms did not, and is unexplained. What each fix costs in availability or formats is in its own `bug-` file.
 
 ## Through three failures
