@@ -20,7 +20,7 @@ class ArchitectureTest {
     private static final String[] SIMULATED = {
         "io.freshet.consensus..",
         "io.freshet.source..",
-        "io.freshet.postgres.log..",
+        "io.freshet.connect..",
         "io.freshet.store..",
         "io.freshet.controller..",
         "io.freshet.worker..",
@@ -53,7 +53,7 @@ class ArchitectureTest {
                 .resideInAPackage("io.freshet.source.*..")
                 .should()
                 .onlyHaveDependentClassesThat()
-                .resideInAnyPackage("io.freshet.source..", "io.freshet.postgres..")
+                .resideInAnyPackage("io.freshet.source..", "io.freshet.connect..", "io.freshet.postgres..")
                 .check(PRODUCT);
     }
 

@@ -1,11 +1,11 @@
 package io.freshet.postgres;
 
+import io.freshet.connect.capture.log.Feeder;
+import io.freshet.connect.capture.log.Intake;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.feed.PostgresFeeder;
-import io.freshet.postgres.log.Feeder;
-import io.freshet.postgres.log.Intake;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.Node;

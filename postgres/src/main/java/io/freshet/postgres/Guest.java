@@ -1,9 +1,9 @@
 package io.freshet.postgres;
 
+import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.ScratchFile;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.config.ClusterConfig;

@@ -1,8 +1,8 @@
 package io.freshet.postgres;
 
+import io.freshet.connect.capture.log.CaptureVoter;
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.CaptureVoter;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;

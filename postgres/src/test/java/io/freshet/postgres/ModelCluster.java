@@ -1,10 +1,10 @@
 package io.freshet.postgres;
 
+import io.freshet.connect.api.Timeline;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
-import io.freshet.postgres.log.Timeline;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

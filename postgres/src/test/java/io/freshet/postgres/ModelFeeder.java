@@ -2,18 +2,18 @@ package io.freshet.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.connect.capture.log.Feeder;
+import io.freshet.connect.capture.log.Intake;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Edits;
-import io.freshet.postgres.log.Feeder;
-import io.freshet.postgres.log.Intake;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.SourceStatus;
-import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.log.Timeline;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.freshet.postgres;
 
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Timeline;
-import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.probe.Line;
 import io.freshet.runtime.Env;
 import java.time.Duration;

@@ -2,14 +2,14 @@ package io.freshet.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Visibility;
+import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.CaptureClient;
-import io.freshet.postgres.log.SourceStatus;
-import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.runtime.Env;

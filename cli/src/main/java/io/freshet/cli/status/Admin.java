@@ -1,11 +1,11 @@
 package io.freshet.cli.status;
 
 import io.freshet.cli.CommandException;
+import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.KnownMoves;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.NodeStatus;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.auth;
 
+import io.freshet.connect.api.Confidential;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -7,7 +8,6 @@ import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
-import io.freshet.postgres.log.Confidential;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
@@ -20,7 +21,6 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.postgres.log.CaptureClient;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.SourceProbe;

@@ -1,8 +1,8 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.connect.api.Confidential;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.system.ViewState;
-import io.freshet.postgres.log.Confidential;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

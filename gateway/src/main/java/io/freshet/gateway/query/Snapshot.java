@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.connect.api.SourceStatus;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -12,7 +13,6 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.postgres.log.SourceStatus;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.connect.api.SourceStatus;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -19,7 +20,6 @@ import io.freshet.plan.access.RoleChange;
 import io.freshet.postgres.PostgresSources;
 import io.freshet.postgres.feed.UsedNames;
 import io.freshet.postgres.feed.UsedNames.Verdict;
-import io.freshet.postgres.log.SourceStatus;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.ArrayList;

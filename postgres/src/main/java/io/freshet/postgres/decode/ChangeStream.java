@@ -2,8 +2,8 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;

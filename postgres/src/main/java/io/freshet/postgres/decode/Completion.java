@@ -1,10 +1,10 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.Edits;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Slice;
-import io.freshet.postgres.log.Edits;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

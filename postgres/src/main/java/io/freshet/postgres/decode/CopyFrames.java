@@ -1,7 +1,7 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.Edits;
 import io.freshet.core.SqlState;
-import io.freshet.postgres.log.Edits;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;

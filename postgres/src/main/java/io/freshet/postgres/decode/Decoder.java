@@ -1,11 +1,11 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
-import io.freshet.postgres.log.Edits;
-import io.freshet.postgres.log.Mark;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.source.log.Changes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

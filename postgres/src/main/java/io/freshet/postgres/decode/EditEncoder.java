@@ -3,6 +3,7 @@ package io.freshet.postgres.decode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.connect.api.Edits;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -11,7 +12,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
-import io.freshet.postgres.log.Edits;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;

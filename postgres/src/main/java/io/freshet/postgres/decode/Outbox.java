@@ -1,9 +1,9 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Mark;
-import io.freshet.postgres.log.Standing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;

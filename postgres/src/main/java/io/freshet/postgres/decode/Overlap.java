@@ -1,7 +1,7 @@
 package io.freshet.postgres.decode;
 
-import io.freshet.postgres.log.Mark;
-import io.freshet.postgres.log.Standing;
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Standing;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.decode.BlockFile;
-import io.freshet.postgres.log.Standing;
 import io.freshet.source.log.Changes;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Standing;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
@@ -9,8 +11,6 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.Standing;
 import io.freshet.sql.bind.Replanner;
 import java.time.Duration;
 import java.util.ArrayList;

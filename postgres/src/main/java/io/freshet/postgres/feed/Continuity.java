@@ -1,12 +1,12 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.Mark;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;

@@ -1,11 +1,11 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.capture.log.Command;
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
-import io.freshet.postgres.log.Command;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;

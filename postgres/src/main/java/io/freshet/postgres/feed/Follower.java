@@ -1,12 +1,12 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Overlap;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;

@@ -1,11 +1,11 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.connect.capture.log.Intake;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.TableDef;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Intake;
-import io.freshet.postgres.log.Standing;
 import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Timeline;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;

@@ -1,16 +1,16 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.connect.capture.log.Feeder;
+import io.freshet.connect.capture.log.Intake;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Outbox;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.Feeder;
-import io.freshet.postgres.log.Intake;
-import io.freshet.postgres.log.SourceStatus;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;

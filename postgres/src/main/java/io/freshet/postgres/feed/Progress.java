@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.SourceStatus;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.TableCopier;
-import io.freshet.postgres.log.SourceStatus;
 import io.freshet.postgres.server.Slot;
 import java.util.List;
 import java.util.Objects;

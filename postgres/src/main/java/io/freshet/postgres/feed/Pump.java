@@ -1,15 +1,15 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.capture.log.Command;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Outbox;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Mark;
-import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Layout;

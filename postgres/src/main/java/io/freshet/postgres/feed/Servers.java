@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;

@@ -1,14 +1,14 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.connect.capture.log.Intake;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Intake;
-import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Layout;

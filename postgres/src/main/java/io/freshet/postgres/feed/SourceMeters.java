@@ -1,6 +1,6 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.postgres.log.SourceStatus;
+import io.freshet.connect.api.SourceStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;

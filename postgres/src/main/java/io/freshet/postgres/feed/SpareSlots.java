@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;

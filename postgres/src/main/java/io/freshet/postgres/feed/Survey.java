@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -1,15 +1,15 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
-import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Origin;
-import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,7 +1,7 @@
 package io.freshet.postgres.probe;
 
+import io.freshet.connect.api.Timeline;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Timeline;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

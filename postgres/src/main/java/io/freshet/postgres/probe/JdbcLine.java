@@ -1,8 +1,8 @@
 package io.freshet.postgres.probe;
 
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.Timeline;
-import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;

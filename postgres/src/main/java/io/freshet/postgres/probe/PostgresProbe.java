@@ -1,12 +1,12 @@
 package io.freshet.postgres.probe;
 
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
+import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.CaptureClient;
-import io.freshet.postgres.log.Confidential;
-import io.freshet.postgres.log.SourceStatus;
-import io.freshet.postgres.log.Timeline;
-import io.freshet.postgres.log.Visibility;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;

@@ -1,8 +1,8 @@
 package io.freshet.postgres.server;
 
+import io.freshet.connect.api.History;
+import io.freshet.connect.api.Timeline;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.log.Timeline;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

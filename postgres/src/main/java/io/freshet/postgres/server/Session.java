@@ -1,7 +1,7 @@
 package io.freshet.postgres.server;
 
-import io.freshet.postgres.log.Timeline;
-import io.freshet.postgres.log.Visibility;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.Connection;

@@ -1,6 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.postgres.log.Mark;
+import io.freshet.connect.api.Mark;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

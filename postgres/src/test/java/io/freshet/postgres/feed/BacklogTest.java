@@ -2,10 +2,10 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.Edits;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.postgres.decode.BlockFile;
-import io.freshet.postgres.log.Edits;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.SimDisk;

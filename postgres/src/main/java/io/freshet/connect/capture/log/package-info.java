@@ -6,6 +6,6 @@
  * knows nothing of JDBC or threads.
  */
 @NullMarked
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
 import org.jspecify.annotations.NullMarked;

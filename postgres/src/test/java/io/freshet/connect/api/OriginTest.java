@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

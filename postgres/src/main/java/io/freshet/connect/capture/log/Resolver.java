@@ -1,5 +1,6 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Edits;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;

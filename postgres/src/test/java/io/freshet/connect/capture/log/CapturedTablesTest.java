@@ -1,7 +1,8 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.Edits;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;

@@ -1,5 +1,7 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Standing;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.Check;
 import io.freshet.plan.TableDef;

@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
 import io.freshet.core.storage.Slice;
 import java.nio.ByteBuffer;

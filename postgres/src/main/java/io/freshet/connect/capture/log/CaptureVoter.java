@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.ReplicatedGroup;

@@ -1,5 +1,6 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Visibility;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;

@@ -1,5 +1,8 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.api.Timeline;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe.Verdict;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Origin;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBuilder;

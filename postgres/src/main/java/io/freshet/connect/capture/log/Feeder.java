@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
 /** What fills the log during one leadership, through its {@link Intake}. It is called on the group's loop. */
 public interface Feeder {

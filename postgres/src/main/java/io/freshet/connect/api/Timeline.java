@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.api;
 
 /** One history of one PostgreSQL cluster. A position means something only within it. */
 public record Timeline(long systemId, int number) {

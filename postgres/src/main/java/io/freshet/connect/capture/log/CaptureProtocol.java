@@ -1,5 +1,8 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.SourceDef;

@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.api;
 
 /**
  * A commit, as no other history of the server would have it. A copy that is restored keeps its timeline, and goes on to

@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.api;
 
 import java.util.List;
 import java.util.stream.Stream;

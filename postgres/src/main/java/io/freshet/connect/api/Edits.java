@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.api;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -75,7 +75,7 @@ public final class Edits {
     }
 
     /** Whether an update has left a refused value alone, and made room for it in the whole row. */
-    static boolean makesRoomForRefused(Slice sent, Slice whole) {
+    public static boolean makesRoomForRefused(Slice sent, Slice whole) {
         RowReader values = new RowReader().wrap(whole.data(), whole.offset(), whole.length());
         return unchangedPlaces(sent).stream()
                 .filter(place -> RowFormat.tag(values.data(), values.start(place)) == RowFormat.ERROR)
@@ -84,7 +84,7 @@ public final class Edits {
     }
 
     /** The row that was sent, with as many of its long values refused as it takes to be this much shorter. */
-    static Slice shorten(TableDef table, Slice row, int excess) {
+    public static Slice shorten(TableDef table, Slice row, int excess) {
         RowReader values = new RowReader().wrap(row.data(), row.offset(), row.length());
         Set<Integer> refused = new HashSet<>();
         int left = excess;
@@ -135,7 +135,7 @@ public final class Edits {
     }
 
     /** Whether {@link #complete} can be called with this old row, or null for none. */
-    static boolean canComplete(Slice row, @Nullable Slice oldRow) {
+    public static boolean canComplete(Slice row, @Nullable Slice oldRow) {
         byte[] data = row.data();
         int oldAt = oldRow == null ? 0 : oldRow.offset();
         for (int at = row.offset(); at < row.offset() + row.length(); at = RowFormat.skip(data, at)) {

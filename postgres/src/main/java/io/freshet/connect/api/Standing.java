@@ -1,4 +1,4 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.api;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public record Standing(
         @Nullable Long misfitTable,
         @Nullable Mark mark,
         @Nullable String stop) {
-    static final Standing EMPTY = new Standing(0, 0, null, null, Map.of(), null, null, null);
+    public static final Standing EMPTY = new Standing(0, 0, null, null, Map.of(), null, null, null);
 
     /**
      * An edit is small, but the change that it becomes has whole rows. This is about the most that the changes of one

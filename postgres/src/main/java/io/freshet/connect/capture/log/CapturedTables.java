@@ -1,5 +1,8 @@
-package io.freshet.postgres.log;
+package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Standing;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
