@@ -214,6 +214,12 @@ public record SqlType(
         return withScalar(new SqlType(scalar().kind, NO_MODIFIER, null, scalar().collated, scalar().detail));
     }
 
+    /** Only what naming the type says: no modifier, collation or time zone. A currency and an enum's labels are part of it. */
+    public SqlType bare() {
+        SqlType plain = withoutModifier().with(null).inZone(null);
+        return scalar().detail instanceof TypeDetail.DatabaseCollation ? plain.withDetail(null) : plain;
+    }
+
     /** The most characters of a {@code varchar(n)} or {@code char(n)}. */
     public int maxLength() {
         return modifier - TypeNames.HEADER;

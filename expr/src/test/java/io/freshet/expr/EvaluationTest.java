@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.locale.Collations;
 import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.ValueType;
@@ -58,6 +60,38 @@ class EvaluationTest {
         Bindings bindings =
                 new Bindings(List.of(ValueType.of(SqlType.INT4.array()).parse("{2,3}")), 0);
         assertThat(run(member, bindings, 1, 2)).containsExactly(Datum.FALSE, Datum.TRUE);
+    }
+
+    @Test
+    void aParameterTakesNoMoreThanATypeFromItsFirstUse() {
+        Collation turkish = Collations.named("tr-x-icu").orElseThrow();
+        SqlType text = SqlType.TEXT.with(new Collated(turkish, Collated.Strength.IMPLICIT));
+        TypeDetail database = new TypeDetail.DatabaseCollation(turkish);
+        SqlType citext = SqlType.of(TypeKind.CITEXT);
+        List<SqlType> columns =
+                List.of(text, text.array(), SqlType.JSONB.withDetail(database), citext.withDetail(database));
+        for (int i = 0; i < columns.size(); i++) {
+            Expr either =
+                    resolver.function("coalesce", List.of(resolver.parameter(i), new Expr.Column(0, columns.get(i))));
+            assertThat(either.type()).isEqualTo(columns.get(i));
+        }
+        resolver.assign(resolver.parameter(4), text, "name");
+
+        assertThat(resolver.parameterTypes())
+                .containsExactly(SqlType.TEXT, SqlType.TEXT.array(), SqlType.JSONB, citext, SqlType.TEXT);
+        Expr slug = resolver.function("lower", List.of(resolver.parameter(0)));
+        Bindings name = new Bindings(List.of(ValueType.of(SqlType.TEXT).parse("ISPARTA")), 0);
+        assertThat(Evaluator.compile(slug).value(name).text()).isEqualTo("isparta");
+    }
+
+    @Test
+    void aParameterThatIsPassedOnHasTheDefaultCollation() {
+        Collation english = Collations.named("en-x-icu").orElseThrow();
+        Resolver followed = new Resolver(List.of(SqlType.TEXT.array()), new Conventions(null, english, null));
+
+        assertThat(followed.settle(followed.parameter(0)).type().collation()).isEqualTo(english);
+        assertThat(followed.subscript(followed.parameter(0), X).type().collation())
+                .isEqualTo(english);
     }
 
     @Test

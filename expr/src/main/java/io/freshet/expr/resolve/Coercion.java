@@ -126,7 +126,7 @@ final class Coercion {
         if (operand instanceof Expr.Param param) {
             // Another use of the parameter may have settled it since this one was made.
             if (parameter(param.index()).type().kind() == TypeKind.UNKNOWN) {
-                parameters.set(param.index(), type.withoutModifier());
+                parameters.set(param.index(), type.bare());
             }
             return parameter(param.index());
         }

@@ -190,9 +190,10 @@ public final class Resolver {
             throw new SqlException(
                     SqlState.DATATYPE_MISMATCH, "cannot subscript type " + container.type() + " with " + index.type());
         }
-        List<Expr> arguments = List.of(container, cast(index, SqlType.INT4, CastContext.ASSIGNMENT));
-        return Evaluator.foldNode(
-                new Expr.Call(Builtins.SUBSCRIPT, arguments, container.type().elementType()));
+        List<Expr> arguments =
+                List.of(withDefaultCollation(container), cast(index, SqlType.INT4, CastContext.ASSIGNMENT));
+        return Evaluator.foldNode(new Expr.Call(
+                Builtins.SUBSCRIPT, arguments, arguments.getFirst().type().elementType()));
     }
 
     /** A searched CASE. Without an ELSE, pass a NULL of unknown type. */
@@ -249,7 +250,18 @@ public final class Resolver {
         Expr latest = operand instanceof Expr.Param param && param.type().kind() == TypeKind.UNKNOWN
                 ? parameter(param.index())
                 : operand;
-        return latest.type().kind() == TypeKind.UNKNOWN ? cast(latest, SqlType.TEXT, CastContext.IMPLICIT) : latest;
+        return latest.type().kind() == TypeKind.UNKNOWN
+                ? cast(latest, SqlType.TEXT, CastContext.IMPLICIT)
+                : withDefaultCollation(latest);
+    }
+
+    /** A parameter's type has no collation, so one that is passed on as it is takes the default here. */
+    private Expr withDefaultCollation(Expr operand) {
+        SqlType type = operand.type();
+        return operand instanceof Expr.Param
+                        && (type.isCollatable() || type.scalar().kind() == TypeKind.JSONB)
+                ? cast(operand, type, CastContext.IMPLICIT)
+                : operand;
     }
 
     /** Casts all to their {@link #commonType}. */

@@ -1,7 +1,6 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
 import java.util.List;
@@ -38,13 +37,11 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
         return declaration.size() == types.size() ? Optional.of(declaration) : Optional.empty();
     }
 
-    /** Unless a type has stayed as it is, its OID must describe all of it but a collation, which the statement supplies. */
+    /** Unless a type has stayed as it is, its OID must describe all of it. */
     private static Optional<SqlType> declarationFor(SqlType type, SqlType inferred) {
-        if (type.equals(inferred)) {
-            return Optional.of(type);
-        }
-        SqlType bare = type.scalar().detail() instanceof TypeDetail.DatabaseCollation ? type.withDetail(null) : type;
-        return SqlType.ofOid(type.oid()).filter(bare.with(null)::equals);
+        return type.equals(inferred)
+                ? Optional.of(type)
+                : SqlType.ofOid(type.oid()).filter(type::equals);
     }
 
     public boolean takesAnEnum() {
