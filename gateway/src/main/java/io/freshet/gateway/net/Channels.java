@@ -5,6 +5,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.concurrent.TimeUnit;
 
 /** Moves clients' channels between loops, and deals with those that may be moving. */
 public final class Channels {
@@ -20,6 +21,15 @@ public final class Channels {
             return connection.state() == TCP_ESTABLISHED && connection.unacked() == 0;
         }
         return channel.isOpen();
+    }
+
+    /** The kernel's estimate of a slow round trip. Without epoll, 0. */
+    public static long roundTripNanos(Channel channel) {
+        if (channel.isOpen() && channel instanceof EpollSocketChannel socket) {
+            EpollTcpInfo connection = socket.tcpInfo();
+            return TimeUnit.MICROSECONDS.toNanos(connection.rtt() + 4 * connection.rttvar());
+        }
+        return 0;
     }
 
     /**

@@ -3,13 +3,8 @@ package io.freshet.gateway.session;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.net.Channels;
-import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.transaction.CommitGuard;
-import io.freshet.gateway.wire.Backend;
 import io.freshet.runtime.Env;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -26,9 +21,19 @@ final class Presence implements CommitGuard {
     /** Of the 2 s for which a commit may outlive its client, this is what the writer's lease leaves. */
     private static final long LONGEST_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** The connection to the client. */
+    interface Line {
+        boolean mayHideAClose();
+
+        void probe();
+
+        boolean hasAcknowledgedAll();
+
+        long roundTripNanos();
+    }
+
     private final Env env;
-    private final Inbox inbox;
-    private final Channel channel;
+    private final Line line;
     private boolean committing;
     private boolean watching;
     private long probedAt;
@@ -36,24 +41,32 @@ final class Presence implements CommitGuard {
     /** Whether the probes had a gap, and none has been answered since. */
     private boolean inDoubt;
 
-    Presence(Env env, Inbox inbox, Channel channel) {
+    private long polledAt;
+
+    /** From when on a reset that the probes have drawn would be here. */
+    private long coveredFrom;
+
+    Presence(Env env, Line line) {
         this.env = env;
-        this.inbox = inbox;
-        this.channel = channel;
+        this.line = line;
         this.probedAt = env.nanoTime() - LONGEST_GAP_NANOS;
+        this.coveredFrom = probedAt;
     }
 
     @Override
     public CompletableFuture<Done> pass(Job job, Supplier<CompletableFuture<Done>> commit) {
+        return line.mayHideAClose() ? confirm(job).thenCompose(_ -> watched(commit)) : watched(commit);
+    }
+
+    private CompletableFuture<Done> watched(Supplier<CompletableFuture<Done>> commit) {
         committing = true;
-        CompletableFuture<Done> outcome = Futures.attempt(
-                () -> inbox.mayHideAClose() ? confirm(job).thenCompose(_ -> commit.get()) : commit.get());
-        return Futures.andFinally(outcome, () -> committing = false);
+        watch();
+        return Futures.andFinally(Futures.attempt(commit), () -> committing = false);
     }
 
     /** Call it when input has arrived. A commit that is under way is cancelled if the client turns out to have gone. */
     void watch() {
-        if (committing && !watching && inbox.mayHideAClose()) {
+        if (committing && !watching && line.mayHideAClose()) {
             watching = true;
             probeIfDue();
             env.schedule(PROBE_PERIOD, () -> {
@@ -65,28 +78,42 @@ final class Presence implements CommitGuard {
 
     private CompletableFuture<Done> confirm(Job job) {
         probeIfDue();
-        watch();
-        return Futures.repeat(() -> inDoubt
-                ? job.sleep(ANSWER_POLL).thenApply(_ -> {
-                    probeIfDue();
-                    inDoubt = !Channels.hasAcknowledgedAll(channel);
-                    return true;
-                })
+        polledAt = env.nanoTime();
+        return Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0
+                ? Futures.againAfter(job.sleep(ANSWER_POLL).thenRun(this::poll))
                 : Futures.stop());
+    }
+
+    /** The kernel tells only whether everything has been acknowledged, so no probe follows one that is awaited. */
+    private void poll() {
+        long now = env.nanoTime();
+        boolean wasHeldUp = now - polledAt >= LONGEST_GAP_NANOS;
+        polledAt = now;
+        if (wasHeldUp || !inDoubt) {
+            probeIfDue();
+        } else if (line.hasAcknowledgedAll()) {
+            inDoubt = false;
+            long silence = now - probedAt;
+            if (silence >= LONGEST_GAP_NANOS) {
+                // The client may have closed during that silence.
+                coveredFrom = now + Math.min(silence + PROBE_PERIOD.toNanos(), line.roundTripNanos());
+            }
+            if (silence >= PROBE_PERIOD.toNanos()) {
+                probe(now);
+            }
+        }
     }
 
     private void probeIfDue() {
         long now = env.nanoTime();
-        if (now - probedAt < PROBE_PERIOD.toNanos()) {
-            return;
+        if (now - probedAt >= PROBE_PERIOD.toNanos()) {
+            inDoubt |= now - probedAt >= LONGEST_GAP_NANOS;
+            probe(now);
         }
-        inDoubt |= now - probedAt >= LONGEST_GAP_NANOS;
+    }
+
+    private void probe(long now) {
         probedAt = now;
-        // A client that closes with data unread resets the connection by itself.
-        if (channel.isWritable()) {
-            ByteBuf probe = channel.alloc().ioBuffer();
-            Backend.parameterStatus(probe, Setting.SERVER_ENCODING.sqlName(), Setting.SERVER_ENCODING.initial());
-            var _ = channel.writeAndFlush(probe, channel.voidPromise());
-        }
+        line.probe();
     }
 }

@@ -75,7 +75,7 @@ final class Session {
         this.inbox = inbox;
         this.output = output;
         this.settings = settings;
-        this.presence = new Presence(cluster.env(), inbox, inbox.channel);
+        this.presence = new Presence(cluster.env(), new ClientLine(inbox));
         this.transactions = new Transactions(cluster, user, settings, output, presence, this::endTransaction);
         this.caller = new Caller(cluster, user, settings, processId, transactions::current, () -> requestMicros);
     }

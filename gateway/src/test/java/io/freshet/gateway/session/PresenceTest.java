@@ -1,0 +1,91 @@
+package io.freshet.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.runtime.Env;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client with a long pipeline, at any distance. */
+class PresenceTest {
+    private final Simulation sim = new Simulation(1, SimClusters.of(List.of("s"), 0, 0, 0));
+    private final Env env = sim.tool("gateway");
+    private final Job job = new Job(env);
+    private boolean closed;
+    private int commits;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 70, 149, 300, 2500})
+    void onlyTheFirstCommitWaits(int roundTripMillis) {
+        Duration roundTrip = Duration.ofMillis(roundTripMillis);
+        Presence presence = new Presence(env, new Distant(roundTrip));
+        commit(presence);
+        sim.runUntil(() -> commits == 1, roundTrip.multipliedBy(2).plusMillis(100));
+        commit(presence);
+        assertThat(commits).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 70, 300, 2500})
+    void aClientThatHasGoneCommitsNothing(int roundTripMillis) {
+        closed = true;
+        commit(new Presence(env, new Distant(Duration.ofMillis(roundTripMillis))));
+        sim.runFor(Duration.ofSeconds(20));
+        assertThat(commits).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 2500})
+    void norDoesOneThatGoesJustAfterItHasAcknowledgedAProbe(int roundTripMillis) {
+        commit(new Presence(env, new Distant(Duration.ofMillis(roundTripMillis))));
+        env.schedule(Duration.ofMillis(roundTripMillis / 2 + 10), () -> closed = true);
+        sim.runFor(Duration.ofSeconds(20));
+        assertThat(commits).isZero();
+    }
+
+    private void commit(Presence presence) {
+        var _ = presence.pass(job, () -> {
+            commits++;
+            return Futures.done();
+        });
+    }
+
+    private final class Distant implements Presence.Line {
+        private final Duration oneWay;
+        private int unacknowledged;
+
+        Distant(Duration roundTrip) {
+            oneWay = roundTrip.dividedBy(2);
+        }
+
+        @Override
+        public boolean mayHideAClose() {
+            return true;
+        }
+
+        @Override
+        public void probe() {
+            unacknowledged++;
+            Runnable reset = () -> job.cancel(new SqlError(SqlState.QUERY_CANCELED, "the client has gone"));
+            env.schedule(oneWay, () -> env.schedule(oneWay, closed ? reset : () -> unacknowledged--));
+        }
+
+        @Override
+        public boolean hasAcknowledgedAll() {
+            return unacknowledged == 0;
+        }
+
+        @Override
+        public long roundTripNanos() {
+            return 3 * oneWay.toNanos();
+        }
+    }
+}
