@@ -8,6 +8,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.feed.UsedNames;
+import io.freshet.postgres.server.DefaultZone;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Prerequisites;
@@ -160,6 +161,18 @@ public final class PostgresSources {
             }
         }
         return verdicts.stream().distinct().count() == 1 ? verdicts.getFirst() : new UsedNames.Verdict.Unknown();
+    }
+
+    /** The time zone of the database's clients that choose none, if a server answers. */
+    public Optional<String> defaultZone(SourceDef source) {
+        for (SourceDef.Server server : source.servers()) {
+            try {
+                return Optional.of(DefaultZone.of(server, config));
+            } catch (SQLException e) {
+                // The next may answer.
+            }
+        }
+        return Optional.empty();
     }
 
     private static boolean isPrimary(Session session) throws SQLException {

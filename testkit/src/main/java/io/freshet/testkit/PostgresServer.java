@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -145,6 +146,16 @@ public final class PostgresServer implements AutoCloseable {
         String now = Instant.now().toString();
         execute("postgres", "ALTER SYSTEM SET " + name + " = '" + value + "'", "SELECT pg_reload_conf()");
         await("pg_conf_load_time() >= '" + now + "'");
+    }
+
+    /** Puts a file that only the server can read into its folder, where settings find it by this name. */
+    public void putFile(String name, String content) {
+        try {
+            Path file = Files.writeString(data.resolve(name), content);
+            giveAway(Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Waits until a condition is true in a new session. */

@@ -162,7 +162,9 @@ final class StatementRunner {
                         .thenCompose(_ -> writes.modifyEach(job, modify, planned, bindings));
             case Bound.CopyIn copy -> beforeWriting(job, copy.table()).thenApply(_ -> writes.copyIn(job, copy));
             case Bound.Define define ->
-                names.checkTables(job, define, planned.catalog())
+                new ZoneNotice(session, job, text)
+                        .giveFor(define)
+                        .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
                         .thenApply(checked -> writes.define(checked, planned.catalog()));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);

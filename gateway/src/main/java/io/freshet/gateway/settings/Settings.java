@@ -75,6 +75,11 @@ public final class Settings implements AutoCloseable {
         return facts.getOrDefault(setting, current.getOrDefault(setting.sqlName(), setting.initial()));
     }
 
+    /** Whether the client has given it a value, at startup or since. */
+    public boolean isChosen(Setting setting) {
+        return current.containsKey(setting.sqlName());
+    }
+
     public Optional<String> find(String name) {
         return Setting.named(name)
                 .map(this::get)

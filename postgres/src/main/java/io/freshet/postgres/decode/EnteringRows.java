@@ -10,7 +10,7 @@ import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
-import io.freshet.postgres.server.WalPages;
+import io.freshet.postgres.server.VisibleEnd;
 import io.freshet.source.log.Changes;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -45,15 +45,6 @@ final class EnteringRows {
                 AND has_schema_privilege(oprnamespace, 'USAGE')), '=')
             FROM pg_attribute WHERE attrelid = %d AND attnum > 0""";
 
-    /**
-     * A primary shows an asynchronous commit before it has flushed it. A standby shows one just before it counts it as
-     * replayed, so the stream must pass the next record too, unless none has come.
-     */
-    private static final String POSITION = """
-            SELECT pg_is_in_recovery(),
-                   CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0',
-                   (SELECT pg_last_wal_receive_lsn() - '0/0' FROM pg_stat_wal_receiver)""";
-
     interface Sink {
         /**
          * Takes a row, encoded for its table.
@@ -76,7 +67,7 @@ final class EnteringRows {
     private final SourceDef.Server server;
     private final Pulse pulse;
     private @Nullable Session session;
-    private WalPages pages = new WalPages(1, 1);
+    private @Nullable VisibleEnd end;
     private long restedAtNanos = System.nanoTime();
 
     /** The caller closes the sessions. */
@@ -102,12 +93,12 @@ final class EnteringRows {
             if (session == null) {
                 session = sessions.open(server, TIMEOUT);
                 session.execute("SET lock_timeout = '100ms'; " + LeaderMark.LIMIT_SILENCE);
-                pages = WalPages.of(session);
+                end = VisibleEnd.of(session);
             }
             awaitVisible(session, new HashSet<>(xids));
             session.execute(Publication.BEGIN + "; " + TableCopier.lockOf(table));
             String condition = hasOneOf(session, table.published(), keys);
-            long position = position(session);
+            long position = Check.notNull(end, "the session's end of log").read(session);
             read(
                     TableCopier.select(session, table, fieldsOf(table), condition),
                     table,
@@ -167,14 +158,6 @@ final class EnteringRows {
                 throw new SQLException("the disk has no room for them, or two have one key");
             }
         }
-    }
-
-    private long position(Session session) throws SQLException {
-        return session.one(
-                POSITION,
-                row -> row.getBoolean(1)
-                        ? row.getLong(2) + (row.getLong(2) == row.getLong(3) ? 0 : 1)
-                        : pages.endOfRecords(row.getLong(2)));
     }
 
     private static List<String> fieldsOf(Followed table) {

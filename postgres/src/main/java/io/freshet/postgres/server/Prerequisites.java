@@ -28,7 +28,7 @@ public final class Prerequisites {
                    current_setting('synchronous_standby_names') AS synchronous,
                    current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication) AS senders,
                    current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) AS slots,
-                   (SELECT rolreplication OR rolsuper FROM pg_roles WHERE rolname = current_user) AS replicates,
+                   to_regrole('rds_replication') IS NOT NULL AS amazon,
                    (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message') AS flushes,
                    (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_log_standby_snapshot') AS hurries,
                    quote_ident(current_user) AS role, current_database() AS database""";
@@ -68,16 +68,22 @@ public final class Prerequisites {
             String label = (isPrimary ? "the primary " : "the standby ") + server;
             try (Session session = sessions.open(server, TIMEOUT)) {
                 OptionalLong system = session.systemId();
-                if (session.one(FACTS, facts -> judge(label, isPrimary, system, facts)) && isPrimary) {
+                boolean recent = session.one(FACTS, facts -> {
+                    tryReplication(server, label, session, facts);
+                    return judge(label, isPrimary, system, facts);
+                });
+                if (recent && isPrimary) {
                     publication = describe(session);
                     position = session.position();
                 }
+            } catch (Sessions.Pooled e) {
+                problems.add(label + ": " + e.getMessage());
             } catch (SQLException e) {
                 throw new SqlException(
                         SqlState.CONNECTION_FAILURE, "could not connect to " + label + ": " + Sessions.describe(e));
             }
         }
-        require(databases.size() == 1, "the URLs must all name the same database, of a primary and its own standbys");
+        require(databases.size() <= 1, "the URLs must all name the same database, of a primary and its own standbys");
         if (publication == null || !problems.isEmpty()) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -85,6 +91,39 @@ public final class Prerequisites {
                             + String.join("\n- ", problems));
         }
         return new Passed(publication, position, notices);
+    }
+
+    /** Managed servers give the right to replicate in ways of their own, so only trying it tells. */
+    private void tryReplication(SourceDef.Server server, String label, Session ordinary, ResultSet facts)
+            throws SQLException {
+        try (Session session = sessions.openForReplication(server, TIMEOUT)) {
+            session.timeline();
+        } catch (SQLException e) {
+            boolean full = Sessions.isCrowded(e);
+            if (full ? !mayUseSlots(ordinary) : isDenial(e)) {
+                String role = facts.getString("role");
+                problems.add(
+                        facts.getBoolean("amazon")
+                                ? "run GRANT rds_replication TO " + role
+                                : "run ALTER ROLE " + role + " REPLICATION");
+            } else if (!full) {
+                problems.add(label + " takes no replication connection: " + Sessions.describe(e));
+            }
+        }
+    }
+
+    /** The server checks the right before it finds that no slot has an empty name. */
+    private static boolean mayUseSlots(Session session) {
+        try {
+            session.execute("SELECT pg_replication_slot_advance('', '0/1')");
+            return true;
+        } catch (SQLException e) {
+            return !isDenial(e);
+        }
+    }
+
+    private static boolean isDenial(SQLException failure) {
+        return SqlState.INSUFFICIENT_PRIVILEGE.code().equals(failure.getSQLState());
     }
 
     /** Returns false if the server is too old to be asked more. */
@@ -99,8 +138,10 @@ public final class Prerequisites {
         require(
                 facts.getBoolean("standby") != isPrimary,
                 label + (isPrimary ? " is a standby" : " is not in recovery, so it is no standby"));
-        require(facts.getBoolean("logical"), label + " needs wal_level = logical, and a restart");
-        require(facts.getBoolean("replicates"), "run ALTER ROLE " + role + " REPLICATION");
+        require(
+                facts.getBoolean("logical"),
+                label + " needs " + (facts.getBoolean("amazon") ? "rds.logical_replication = 1" : "wal_level = logical")
+                        + ", and a restart");
         require(
                 facts.getBoolean("flushes"),
                 "run GRANT EXECUTE ON FUNCTION pg_logical_emit_message TO " + role + ", for each of its forms");

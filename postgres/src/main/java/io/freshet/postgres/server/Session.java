@@ -73,6 +73,19 @@ public final class Session implements AutoCloseable {
         all(sql, _ -> true);
     }
 
+    /** Runs a statement that the server may refuse, and says whether it didn't. */
+    public boolean accepts(String sql) throws SQLException {
+        try {
+            execute(sql);
+            return true;
+        } catch (SQLException e) {
+            if (Sessions.isOutage(e)) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** Runs the statements as one message, and reads the rows of all of them. */
     public <T> List<T> all(String sql, RowReader<T> reader) throws SQLException {
         List<T> rows = new ArrayList<>();

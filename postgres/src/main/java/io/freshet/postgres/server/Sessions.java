@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.URLEncoder;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
@@ -16,19 +17,35 @@ import org.postgresql.Driver;
 
 /** Opens sessions, and can break them all from any thread, which ends whatever blocks in them. */
 public final class Sessions implements AutoCloseable {
-    private static final String CONNECT_SECONDS = "2";
+    /** What the first statement depends on. A standby runs no query in a serializable transaction. */
+    private static final String AT_LOGIN =
+            " -c search_path=pg_catalog,pg_temp -c default_transaction_isolation=read\\ committed";
+
     /**
-     * Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. These
-     * statements' own transaction begins at the server's default level, and a standby runs no query in a serializable one.
+     * Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. It sets nothing
+     * unless the server's process was started by this very login: a pooler would pass it on to an application.
      */
     private static final String SETTINGS = """
-            SET transaction_isolation = 'read committed';
-            SET search_path = pg_catalog, pg_temp; SET timezone = 'UTC'; SET datestyle = 'ISO, MDY'; SET intervalstyle = postgres;
-            SET extra_float_digits = 3; SET bytea_output = hex;  SET standard_conforming_strings = on;
-            SET row_security = off; SET jit = off; SET synchronous_commit = local; SET tcp_keepalives_idle = 10;
-            SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
-            SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout', 'lock_timeout',
-                'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout')""";
+            WITH known AS MATERIALIZED (SELECT name, source FROM pg_settings)
+            SELECT set_config(name, wanted, false) FROM known JOIN (VALUES
+                ('TimeZone', 'UTC'), ('DateStyle', 'ISO, MDY'), ('IntervalStyle', 'postgres'), ('extra_float_digits', '3'),
+                ('bytea_output', 'hex'), ('standard_conforming_strings', 'on'), ('row_security', 'off'), ('jit', 'off'),
+                ('synchronous_commit', 'local'), ('tcp_keepalives_idle', '10'), ('default_transaction_read_only', 'off'),
+                ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'),
+                ('idle_session_timeout', '0'), ('idle_in_transaction_session_timeout', '0')) settings(name, wanted) USING (name)
+            WHERE (SELECT bool_and(source = 'client') FROM known WHERE name IN ('search_path', 'default_transaction_isolation'))""";
+
+    /** How PgBouncer refuses settings at login. */
+    private static final String REFUSED_BY_POOLER = "unsupported startup parameter";
+
+    /** A URL leads to something that shares the server's sessions among its clients. */
+    static final class Pooled extends SQLException {
+        private static final long serialVersionUID = 1;
+
+        Pooled() {
+            super("it is a connection pooler, which Freshet can't work through: use the server's own address", "08004");
+        }
+    }
 
     private final ClusterConfig config;
     private final @Nullable LeaderMark mark;
@@ -76,6 +93,11 @@ public final class Sessions implements AutoCloseable {
         return state.startsWith("08") || state.startsWith("57");
     }
 
+    /** Whether the server had no connection or WAL sender free. */
+    public static boolean isCrowded(SQLException failure) {
+        return "53300".equals(failure.getSQLState());
+    }
+
     /** Closes them, and has the server give up whatever they are waiting for. */
     public void cancel() {
         open.forEach(Session::cancel);
@@ -88,25 +110,38 @@ public final class Sessions implements AutoCloseable {
         open.forEach(Session::close);
     }
 
-    private Session open(SourceDef.Server server, Duration timeout, Properties properties) throws SQLException {
-        properties.putAll(server.parameters());
-        properties.setProperty("user", server.user());
-        properties.setProperty("password", Urls.passwordOf(server, config));
+    /** Gives a new session its settings, or fails and leaves it as it was. */
+    static void configure(Session session) throws SQLException {
+        if (session.all(SETTINGS, _ -> true).isEmpty()) {
+            throw new Pooled();
+        }
+    }
+
+    private Connection connect(SourceDef.Server server, Duration timeout, Properties properties) throws SQLException {
+        properties.putAll(Urls.properties(server, config));
+        properties.setProperty("options", (properties.getProperty("options", "") + AT_LOGIN).strip());
         properties.setProperty("ApplicationName", "freshet");
         properties.setProperty("preferQueryMode", "simple");
         properties.setProperty("assumeMinServerVersion", "10");
         properties.setProperty("allowEncodingChanges", "true");
         properties.setProperty("tcpKeepAlive", "true");
-        properties.setProperty("connectTimeout", CONNECT_SECONDS);
         properties.setProperty("socketTimeout", Long.toString(Math.min(timeout.toSeconds(), 5)));
         String url = "jdbc:postgresql://" + server + "/" + URLEncoder.encode(server.database(), UTF_8);
-        Session session = new Session(Objects.requireNonNull(new Driver().connect(url, properties)), open::remove);
+        try {
+            return Objects.requireNonNull(new Driver().connect(url, properties));
+        } catch (SQLException e) {
+            throw describe(e).contains(REFUSED_BY_POOLER) ? new Pooled() : e;
+        }
+    }
+
+    private Session open(SourceDef.Server server, Duration timeout, Properties properties) throws SQLException {
+        Session session = new Session(connect(server, timeout, properties), open::remove);
         open.add(session);
         try {
             if (closed) {
                 session.close();
             }
-            session.execute(SETTINGS);
+            configure(session);
             if (mark != null) {
                 mark.putOn(session);
             }

@@ -18,6 +18,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,13 +28,15 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** Turns connection URLs into {@link SourceDef.Server}s, whose passwords only the cluster's secret opens. */
 public final class Urls {
-    /** The driver has others that load classes or write files. */
-    private static final List<String> PARAMETERS = List.of("sslmode", "sslrootcert", "sslcert", "sslkey");
+    private static final String HOST = "[\\w.-]+|\\[[0-9a-fA-F:.]+]";
+    private static final Pattern URL =
+            Pattern.compile("postgres(?:ql)?://(?:(?<user>[^:@/?]*)(?::(?<password>[^/?]*))?@)?" + "(?<host>" + HOST
+                    + ")?(?::(?<port>\\d{1,5}))?(?<others>,[^/?@]*)?(?:/(?<dbname>[^/?@]*))?(?:\\?(?<query>.*))?");
+    /** The parts of a URL that its parameters can give too. */
+    private static final List<String> PARTS = List.of("user", "password", "host", "port", "dbname");
 
-    private static final Pattern URL = Pattern.compile(
-            "postgres(?:ql)?://(?:(?<user>[^:@/?]*)(?::(?<password>[^/?]*))?@)?"
-                    + "(?<host>[\\w.-]+|\\[[0-9a-fA-F:.]+])(?::(?<port>\\d{1,5}))?(?:/(?<database>[^/?@]*))?(?:\\?(?<query>.*))?");
-    private static final int DEFAULT_PORT = 5432;
+    private static final int CONNECT_SECONDS = 2;
+    private static final String DEFAULT_PORT = "5432";
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BITS = 128;
     private static final SecureRandom NONCES = new SecureRandom();
@@ -49,26 +52,80 @@ public final class Urls {
                     "write postgres://user:password@host:port/database, with special characters percent-encoded");
         }
         Map<String, String> parameters = new TreeMap<>();
-        for (String name : List.of("user", "password", "database")) {
+        for (String name : PARTS) {
             parameters.put(name, decode(option, Objects.requireNonNullElse(parts.group(name), "")));
         }
         for (String pair : Objects.requireNonNullElse(parts.group("query"), "").split("&", -1)) {
-            String[] sides = pair.split("=", 2);
-            if (sides.length == 2 && (PARAMETERS.contains(sides[0]) || parameters.containsKey(sides[0]))) {
-                parameters.put(sides[0], decode(option, sides[1]));
-            } else if (!pair.isEmpty()) {
-                throw invalid(option, "its parameters may only be user, password, " + String.join(", ", PARAMETERS));
+            if (!pair.isEmpty()) {
+                add(option, pair, parameters);
             }
         }
-        String user = Objects.requireNonNull(parameters.remove("user"));
-        String database = Objects.requireNonNull(parameters.remove("database"));
-        String password = seal(Objects.requireNonNull(parameters.remove("password")), config);
-        int port = parts.group("port") == null ? DEFAULT_PORT : Integer.parseInt(parts.group("port"));
-        if (user.isEmpty() || port < 1 || port > 65535) {
+        parameters.values().removeIf(String::isEmpty);
+        String host = parameters.getOrDefault("host", "").replaceFirst("^[0-9a-fA-F.]*:[0-9a-fA-F:.]*$", "[$0]");
+        String port = parameters.getOrDefault("port", DEFAULT_PORT);
+        String user = parameters.getOrDefault("user", "");
+        String database = parameters.getOrDefault("dbname", user);
+        String password = seal(parameters.getOrDefault("password", ""), config);
+        PARTS.forEach(parameters::remove);
+        if (parts.group("others") != null || !host.matches(HOST)) {
+            throw invalid(option, "it must name one host, by TCP. Give each standby as a \"standby\" of its own");
+        }
+        if (user.isEmpty() || !port.matches("0*[1-9][0-9]{0,4}") || Integer.parseInt(port) > 65535) {
             throw invalid(option, user.isEmpty() ? "it names no user" : "its port must be from 1 to 65535");
         }
-        return new SourceDef.Server(
-                parts.group("host"), port, database.isEmpty() ? user : database, user, password, parameters);
+        // Anybody can get a certificate from a public authority, so only the name in it proves anything.
+        if (LibpqTls.SYSTEM.equals(parameters.get(UrlParameter.SSLROOTCERT.key()))
+                && !parameters
+                        .computeIfAbsent(UrlParameter.SSLMODE.key(), _ -> "verify-full")
+                        .equals("verify-full")) {
+            throw invalid(option, "sslrootcert=system needs sslmode=verify-full");
+        }
+        parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> seal(plain, config));
+        return new SourceDef.Server(host, Integer.parseInt(port), database, user, password, parameters);
+    }
+
+    private static void add(String option, String pair, Map<String, String> parameters) {
+        String[] sides = pair.split("=", 2);
+        if (sides.length < 2) {
+            throw invalid(option, "each parameter must be written name=value");
+        }
+        String key = sides[0].equals("database") ? "dbname" : decode(option, sides[0]);
+        String value = decode(option, sides[1]);
+        if (pair.equals("ssl=true") || pair.equals("requiressl=1")) {
+            parameters.put(UrlParameter.SSLMODE.key(), "require");
+        } else if (PARTS.contains(key)) {
+            parameters.put(key, value);
+        } else if (UrlParameter.UNSUPPORTED.contains(key)) {
+            throw invalid(option, "Freshet does not support its parameter " + key);
+        } else if (!UrlParameter.OVERRULED.contains(key)) {
+            String objection = UrlParameter.named(key)
+                    .orElseThrow(() -> invalid(option, "its parameters may only be libpq's, such as sslmode"))
+                    .objectionTo(value);
+            if (objection != null) {
+                throw invalid(option, objection);
+            }
+            parameters.put(key, value);
+        }
+    }
+
+    /** What the driver needs to log in. */
+    static Properties properties(SourceDef.Server server, ClusterConfig config) throws SQLException {
+        Properties properties = new Properties();
+        for (UrlParameter parameter : UrlParameter.values()) {
+            String value = server.parameters().get(parameter.key());
+            if (value != null) {
+                properties.setProperty(
+                        parameter.property(), parameter == UrlParameter.SSLPASSWORD ? unseal(value, config) : value);
+            }
+        }
+        // Zero would mean for ever, and a server that is gone would never be tried again.
+        if (Integer.parseInt(properties.getProperty(UrlParameter.CONNECT_TIMEOUT.property(), "0")) <= 0) {
+            properties.setProperty(UrlParameter.CONNECT_TIMEOUT.property(), Integer.toString(CONNECT_SECONDS));
+        }
+        properties.setProperty("user", server.user());
+        properties.setProperty("password", passwordOf(server, config));
+        properties.setProperty("sslfactory", LibpqTls.class.getName());
+        return properties;
     }
 
     /** The source for another cluster, which has a secret of its own. */
@@ -77,8 +134,13 @@ public final class Urls {
         for (SourceDef.Server server : source.servers()) {
             try {
                 String password = seal(passwordOf(server, from), to);
+                Map<String, String> parameters = new TreeMap<>(server.parameters());
+                String ofKey = parameters.get(UrlParameter.SSLPASSWORD.key());
+                if (ofKey != null) {
+                    parameters.put(UrlParameter.SSLPASSWORD.key(), seal(unseal(ofKey, from), to));
+                }
                 servers.add(new SourceDef.Server(
-                        server.host(), server.port(), server.database(), server.user(), password, server.parameters()));
+                        server.host(), server.port(), server.database(), server.user(), password, parameters));
             } catch (SQLException e) {
                 // It did not work before either, and the source will say so.
                 servers.add(server);
@@ -88,7 +150,11 @@ public final class Urls {
     }
 
     static String passwordOf(SourceDef.Server server, ClusterConfig config) throws SQLException {
-        byte[] sealed = Base64.getDecoder().decode(server.sealedPassword());
+        return unseal(server.sealedPassword(), config);
+    }
+
+    private static String unseal(String text, ClusterConfig config) throws SQLException {
+        byte[] sealed = Base64.getDecoder().decode(text);
         try {
             Cipher cipher = cipher(Cipher.DECRYPT_MODE, Arrays.copyOf(sealed, NONCE_BYTES), config);
             return new String(cipher.doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES), UTF_8);
@@ -122,6 +188,9 @@ public final class Urls {
     }
 
     private static String decode(String option, String encoded) {
+        if (encoded.contains("%00")) {
+            throw invalid(option, "it may not hold %00");
+        }
         try {
             return URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
         } catch (IllegalArgumentException e) {

@@ -31,6 +31,21 @@ class UrlsTest {
         assertThat(Urls.passwordOf(moved.servers().getFirst(), other)).isEqualTo("a/b+c@d");
     }
 
+    @Test
+    void parametersMayGiveAnyPartAndAKeysPasswordIsSealedToo() throws SQLException {
+        SourceDef.Server server = Urls.parse(
+                "primary",
+                "postgresql://?host=::1&port=6&user=me&dbname=d&sslpassword=hunter2&sslrootcert=system&keepalives=1",
+                config);
+        ClusterConfig other = ClusterConfig.of(List.of());
+        SourceDef moved = Urls.resealed(new SourceDef(1, "s", List.of(server), "p", 0, 0), config, other);
+
+        assertThat(server).hasToString("[::1]:6");
+        assertThat(server.database()).isEqualTo("d");
+        assertThat(server.parameters()).containsEntry("sslmode", "verify-full").doesNotContainValue("hunter2");
+        assertThat(Urls.properties(moved.servers().getFirst(), other)).containsEntry("sslpassword", "hunter2");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -39,6 +54,12 @@ class UrlsTest {
                 "postgres://me:hunter2%@db/d",
                 "postgres://me:hunter2@db:99999/d",
                 "postgres://me:hunter2@db/d?loggerFile=x",
+                "postgres://me:hunter2@one:5432,two:5432/d",
+                "postgres://me:hunter2@/d?host=/run/postgresql",
+                "postgres://me@db/d?sslmode=hunter2",
+                "postgres://me:hunter2@db/d%00",
+                "postgres://me:hunter2@db/d?service=x",
+                "postgres://me:hunter2@db/d?sslrootcert=system&sslmode=require",
                 "postgres://:hunter2@db/d"
             })
     void aBadUrlIsRefusedWithoutBeingQuoted(String url) {
