@@ -126,7 +126,7 @@ final class Leadership {
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(
                 workers, succession, planner.saved(), () -> env.config().epoch());
-        watchers = new Watchers(env, state, finder, tick);
+        watchers = new Watchers(env, state, finder, clock);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(

@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.controller.moments.MomentClock;
 import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RunHealth;
@@ -19,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class Watchers {
     private final Env env;
     private final ControllerState state;
     private final MomentFinder finder;
-    private final LongSupplier tickMicros;
+    private final MomentClock clock;
     private final Set<WatchFeed> feeds = new LinkedHashSet<>();
     private final Deque<Runnable> turns = new ArrayDeque<>();
     private final Timer ticker;
@@ -42,12 +42,12 @@ final class Watchers {
     private final Setbacks setbacks = new Setbacks();
     private Watch.Groups described = new Watch.Groups(List.of());
 
-    Watchers(Env env, ControllerState state, MomentFinder finder, LongSupplier tickMicros) {
+    Watchers(Env env, ControllerState state, MomentFinder finder, MomentClock clock) {
         this.env = env;
         this.state = state;
         this.spread = new CatalogSpread(env);
         this.finder = finder;
-        this.tickMicros = tickMicros;
+        this.clock = clock;
         this.ticker = env.every(PULSE, () -> broadcast(pulse()));
     }
 
@@ -168,7 +168,7 @@ final class Watchers {
     }
 
     private Watch.Pulse pulse() {
-        return new Watch.Pulse(tickMicros.getAsLong(), state.moments().heads().withoutTime());
+        return new Watch.Pulse(clock.tickMicros(), state.moments().heads().withoutTime(), clock.check());
     }
 
     private void broadcast(Watch.Event event) {

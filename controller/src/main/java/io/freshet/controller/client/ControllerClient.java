@@ -17,6 +17,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
@@ -46,6 +47,7 @@ public final class ControllerClient {
     private final LeaderClient<Request, Reply> calls;
     private final LeaderLink<Watch.Request, Watch.Event> watch;
     private final LagClock clock;
+    private final FutureTime futureTime;
     private @Nullable CatalogWriter writer;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
     private volatile Map<Long, List<String>> workersOfRun = Map.of();
@@ -58,6 +60,7 @@ public final class ControllerClient {
         this.env = env;
         this.cache = new CatalogCache(env, onCatalog);
         this.clock = new LagClock(env);
+        this.futureTime = new FutureTime(env);
         this.calls = new LeaderClient<>(env, voters, ControllerCalls.PROTOCOL);
         this.watch = new LeaderLink<>(env, voters, Watch.PROTOCOL, new Watcher());
     }
@@ -210,6 +213,15 @@ public final class ControllerClient {
         return clock.ageMicros(moment) / 1000;
     }
 
+    /**
+     * Checks that a reader may be shown a view's rows at this moment.
+     *
+     * @throws SqlException 55000 if they depend on a now() that is ahead of the clocks
+     */
+    public void refuseFutureTime(ViewDef view, Moment shown) {
+        futureTime.refuse(view, shown);
+    }
+
     /** Each source's furthest position in the log of moments, as of a tenth of a second ago. */
     public Frontier heads() {
         return heads;
@@ -301,6 +313,7 @@ public final class ControllerClient {
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();
+                    futureTime.heard(pulse.time());
                 }
                 case Watch.Groups all -> {
                     Map<Long, Watch.Group> index = new HashMap<>();

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * bear it out, and only once it has lasted. While no view reads it, it may also be set back.
  */
 public final class MomentClock {
-    /** Anything less is a clock being adjusted. */
-    static final long LEAP_MICROS = 2_000_000;
+    static final long LEAP_MICROS = Watch.TimeCheck.TOLERANCE_MICROS;
 
     /** A leap forward is ignored for at least this long. */
     private static final long DOUBT_MICROS = 30_000_000;
@@ -53,6 +52,9 @@ public final class MomentClock {
 
     private boolean isSet;
 
+    /** How far the time was ahead of what the clocks bore out. It is empty while that is not known. */
+    private OptionalLong aheadMicros = OptionalLong.empty();
+
     /** {@code isRead} tells whether any view uses the time. */
     public MomentClock(VoterClocks clocks, LongSupplier tickMicros, MomentLog log, BooleanSupplier isRead) {
         this.clocks = clocks;
@@ -70,6 +72,16 @@ public final class MomentClock {
     /** Whether the time was far from the wall clocks' when it was last read. */
     public boolean isOff() {
         return Math.abs(gapMicros) > LEAP_MICROS;
+    }
+
+    /** What readers must know of the time, as of the last reading. */
+    public Watch.TimeCheck check() {
+        if (aheadMicros.isEmpty()) {
+            return new Watch.TimeCheck.Unsure();
+        }
+        return aheadMicros.getAsLong() > LEAP_MICROS
+                ? new Watch.TimeCheck.Ahead(timeMicros - aheadMicros.getAsLong() + tickMicros() - readAtTick)
+                : new Watch.TimeCheck.NotAhead();
     }
 
     /** The monotonic clock that moments are stamped with. */
@@ -136,11 +148,9 @@ public final class MomentClock {
         expected += sleepWithin(wall - expected);
         expected += outageWithin(expected, wall);
         expected += lastingAmongHeard(expected, wall);
-        long target = revise(
-                Math.abs(wall - expected) <= LEAP_MICROS
-                        ? wall
-                        : machines.bearOut(expected, wall).orElse(expected),
-                wall);
+        OptionalLong borneOut =
+                Math.abs(wall - expected) <= LEAP_MICROS ? OptionalLong.of(wall) : machines.bearOut(expected, wall);
+        long target = revise(borneOut.orElse(expected), wall);
         long leap = target - expected;
         isDisputed = Math.abs(leap) <= LEAP_MICROS;
         long lasting = doubt.lastingPartOf(leap, readAtTick);
@@ -152,6 +162,8 @@ public final class MomentClock {
         if (timeMicros - target > LEAP_MICROS && !isRead.getAsBoolean()) {
             timeMicros = target;
         }
+        aheadMicros =
+                borneOut.isEmpty() && wall < expected ? OptionalLong.empty() : OptionalLong.of(timeMicros - target);
     }
 
     /** How much of this gap is the machine's sleep, during which the monotonic clock stands still. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The stream that keeps a gateway's picture of the cluster up to date. */
 public final class Watch {
     public static final Protocol<Request, Event> PROTOCOL =
-            Protocol.of("controller/watch", 3, Request.class, Event.class);
+            Protocol.of("controller/watch", 4, Request.class, Event.class);
 
     /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
     public static final String OVERRUN = "its workers, which can't keep up with the writes";
@@ -52,7 +52,25 @@ public final class Watch {
 
     /** The controller's monotonic clock, and the furthest logged position of each source. */
     @Tag(4)
-    public record Pulse(long tickMicros, Frontier heads) implements Event {}
+    public record Pulse(long tickMicros, Frontier heads, TimeCheck time) implements Event {}
+
+    /** Whether the time of moments, which is now() in views, is ahead of the wall clocks. */
+    public sealed interface TimeCheck {
+        /** Anything less is a clock being adjusted. */
+        long TOLERANCE_MICROS = 2_000_000;
+
+        /** The leader has yet to read the clocks, so what was last said stands. */
+        @Tag(1)
+        record Unsure() implements TimeCheck {}
+
+        /** It is not, or the other machines dispute it. */
+        @Tag(2)
+        record NotAhead() implements TimeCheck {}
+
+        /** The voters' clocks and most machines' show this time or an earlier one. */
+        @Tag(3)
+        record Ahead(long clocksMicros) implements TimeCheck {}
+    }
 
     /** Every group, with those that speak for a view after those that don't. Sent when any of it changes. */
     @Tag(5)

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClockSimulationTest {
     private static final String OVERDUE =
             "CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads WHERE due < now()";
+    private static final String SUBSCRIBE = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE overdue; FETCH 1 FROM c";
 
     private final Scenario scenario = new Scenario(3, 1);
     private final Simulation sim = scenario.sim;
@@ -65,9 +66,9 @@ class ClockSimulationTest {
     void timeSlowsDownUntilClocksThatWereSetBackReachIt() {
         leap(everyNode, ofSeconds(-10), ofSeconds(3));
         assertThat(waitingFor("overdue")).contains("set back");
-        long before = time();
+        long before = listedTime();
         sim.runFor(ofSeconds(1));
-        assertThat(time()).isGreaterThan(before);
+        assertThat(listedTime()).isGreaterThan(before);
 
         sim.runFor(ofSeconds(10));
         assertTimeIsRight();
@@ -150,11 +151,11 @@ class ClockSimulationTest {
     @Test
     void timeThatStartedOnAWildClockIsSetRightOnceNoViewReadsIt() {
         throwTimeADayAhead();
-        assertThat(overdue()).isEqualTo("1");
+        assertReadsAreRefused();
         assertThat(waitingFor("overdue")).contains("drop every view that uses now()");
 
-        sql.run("DROP MATERIALIZED VIEW overdue");
-        sql.run(OVERDUE);
+        assertThat(client().run("DROP MATERIALIZED VIEW overdue").state()).isNull();
+        assertThat(client().run(OVERDUE).state()).isNull();
         assertThat(overdue()).isEqualTo("0");
         sim.runFor(ofSeconds(1));
         assertTimeIsRight();
@@ -163,13 +164,69 @@ class ClockSimulationTest {
     @Test
     void aViewThatStopsUsingTimeAndStartsAgainDoesNotGoBack() {
         throwTimeADayAhead();
-        long before = time();
+        long before = listedTime();
 
         sql.run("CREATE OR REPLACE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads");
         sim.runFor(ofSeconds(35));
         sql.run(OVERDUE.replace("CREATE", "CREATE OR REPLACE"));
+        assertReadsAreRefused();
 
-        assertThat(time()).isGreaterThan(before);
+        assertThat(listedTime()).isGreaterThan(before);
+    }
+
+    @Test
+    void readersAreRefusedUntilTheClocksReachTheViewsTime() {
+        SqlClient subscriber = client();
+        assertThat(subscriber.run(SUBSCRIBE).state()).isNull();
+        leap(everyNode, ofSeconds(-20), ofSeconds(3));
+
+        assertReadsAreRefused();
+        // The first gives what is left of the update from before the leap.
+        assertThat(subscriber.run("FETCH 9 FROM c; FETCH 9 FROM c").state()).isEqualTo("55000");
+        assertThat(client().run("SELECT * FROM loads").value()).isEqualTo("1");
+
+        sim.runFor(ofSeconds(20));
+        assertThat(client().run("SELECT * FROM overdue").value()).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRestartShowsTheFuture(boolean ofEveryNode) {
+        throwTimeADayAhead();
+        (ofEveryNode ? everyNode : voters).forEach(SimNode::restart);
+
+        for (Duration end = sim.elapsed().plusSeconds(5); sim.elapsed().compareTo(end) < 0; ) {
+            sim.runFor(Duration.ofMillis(40));
+            assertThat(client().run("SELECT * FROM overdue").state()).isNotNull();
+        }
+        assertReadsAreRefused();
+    }
+
+    @Test
+    void wildClocksOfTheVotersAndGatewaysEndNoSubscription() {
+        SqlClient subscriber = client();
+        assertThat(subscriber.run(SUBSCRIBE).state()).isNull();
+        sim.config().names(Role.GATEWAY).forEach(name -> sim.node(name).jumpClock(ofHours(-1)));
+        leap(voters, ofHours(-1), ofSeconds(5));
+
+        assertThat(subscriber.run("FETCH 2 FROM c").state()).isNull();
+        assertThat(client().run("SELECT * FROM overdue").value()).isEqualTo("0");
+    }
+
+    private void assertReadsAreRefused() {
+        for (String read : List.of(
+                "SELECT * FROM overdue",
+                "SELECT * FROM overdue, loads",
+                "BEGIN READ ONLY; SELECT * FROM overdue",
+                SUBSCRIBE)) {
+            SqlClient.Answer answer = client().run(read);
+            assertThat(answer.state()).as(read).isEqualTo("55000");
+            assertThat(answer.message()).contains("drop every view that uses now()");
+        }
+    }
+
+    private SqlClient client() {
+        return SqlClient.patient(sim, sql, sim.config().names(Role.GATEWAY).getFirst());
     }
 
     private void throwTimeADayAhead() {
@@ -205,6 +262,12 @@ class ClockSimulationTest {
 
     private long time() {
         return Frontier.parse(sql.run("SELECT * FROM overdue; SHOW freshet.frontier"))
+                .position(Frontier.TIME);
+    }
+
+    /** The same, of a view that may not be read. */
+    private long listedTime() {
+        return Frontier.parse(sql.run("SELECT frontier FROM freshet.views WHERE name = 'overdue'"))
                 .position(Frontier.TIME);
     }
 

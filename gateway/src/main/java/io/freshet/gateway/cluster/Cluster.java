@@ -17,6 +17,7 @@ import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.query.FailingRows;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
+import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
@@ -157,6 +158,12 @@ public final class Cluster {
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after an empty frontier: it may be from before the cluster was restored");
         }
+    }
+
+    /** Passes on rows that were read, unless they are those of a time to come, which is 55000. */
+    public ViewRows unlessFuture(ViewDef view, ViewRows rows) {
+        controller.refuseFutureTime(view, rows.moment());
+        return rows;
     }
 
     public boolean isOverConnectionLimit() {

@@ -50,7 +50,8 @@ final class ViewRoutes {
                                                                     cluster.minFrontier(request.settings()))));
                                     return cluster.failingRows()
                                             .name(job, user, List.of(request.view()), read)
-                                            .thenApply(rows -> new Contents(request.view(), rows));
+                                            .thenApply(rows -> new Contents(
+                                                    request.view(), cluster.unlessFuture(request.view(), rows)));
                                 }))
                 .thenCompose(contents -> send(job, exchange, contents, user));
     }

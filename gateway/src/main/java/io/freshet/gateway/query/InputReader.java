@@ -274,7 +274,8 @@ final class InputReader {
                                 job.await(
                                         at == null
                                                 ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
-                                                : at.pin().read(input.view(), filter, top))));
+                                                : at.pin().read(input.view(), filter, top))))
+                .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
     }
 
     private boolean isToldToWait(ViewDef view) {

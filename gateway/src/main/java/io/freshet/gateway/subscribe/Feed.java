@@ -158,6 +158,7 @@ public final class Feed implements AutoCloseable {
             checkPrivilege();
             letGo();
             Update update = failure == null ? subscription.poll() : null;
+            checkTime(update == null ? null : update.moment());
             if (update != null && delivered == null) {
                 begun.complete(Done.DONE);
             }
@@ -192,10 +193,17 @@ public final class Feed implements AutoCloseable {
         }
     }
 
+    private void checkTime(@Nullable Moment shown) {
+        if (shown != null) {
+            cluster.controller().refuseFutureTime(view, shown);
+        }
+    }
+
     /** Called a few times a second. A quiet feed would otherwise not notice a REVOKE, or that its view has stalled. */
     void review() {
         try {
             checkPrivilege();
+            checkTime(delivered);
             checkLag();
         } catch (SqlException e) {
             end(e);
