@@ -8,11 +8,15 @@ import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +92,30 @@ public interface Env extends Executor {
                     return true;
                 },
                 _ -> done.run());
+    }
+
+    /** The process's threads for computing. Work that blocks belongs in {@link #offload}. */
+    Pool pool();
+
+    /** Runs the tasks on the {@link #pool}, and then hands their results to {@code done} on the loop, in the tasks' order. */
+    default <T> void compute(Pool.Priority priority, List<? extends Supplier<T>> tasks, Consumer<List<T>> done) {
+        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(tasks.size());
+        AtomicInteger left = new AtomicInteger(tasks.size() + 1);
+        Runnable countDown = () -> {
+            if (left.decrementAndGet() == 0) {
+                execute(() -> done.accept(IntStream.range(0, results.length())
+                        .mapToObj(results::get)
+                        .toList()));
+            }
+        };
+        IntStream.range(0, tasks.size()).forEach(place -> {
+            Supplier<T> task = tasks.get(place);
+            pool().execute(priority, () -> {
+                results.set(place, task.get());
+                countDown.run();
+            });
+        });
+        countDown.run();
     }
 
     /**

@@ -80,6 +80,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public Pool pool() {
+        return loop.pool();
+    }
+
+    @Override
     public Env fork(String name) {
         return loop.fork(name);
     }

@@ -2,6 +2,7 @@ package io.freshet.sim;
 
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.Uptime;
 import io.freshet.runtime.config.CurrentConfig;
@@ -106,6 +107,11 @@ final class SimEnv implements Env, Network {
             scheduler.add(process.node.drawHalfOffloadNanos(), () -> run(() -> done.accept(result)));
         };
         scheduler.add(process.node.drawHalfOffloadNanos(), () -> process.run(name + " (offloaded)", job));
+    }
+
+    @Override
+    public Pool pool() {
+        return process.pool;
     }
 
     @Override

@@ -22,6 +22,7 @@ final class SimProcess {
     final Simulation simulation;
     final SimNode node;
     final CurrentConfig config;
+    final SimPool pool;
     final MeterRegistry metrics = new CompositeMeterRegistry();
     final Map<String, SimEnv.Server<?, ?>> servers = new LinkedHashMap<>();
     // Each process has its own origin, so that code which compares two nodes' monotonic clocks fails.
@@ -39,6 +40,11 @@ final class SimProcess {
         this.random = random;
         this.config = new CurrentConfig(node.file());
         this.nanoOrigin = random.nextLong(1L << 50);
+        this.pool = new SimPool(this);
+    }
+
+    long draw(long bound) {
+        return random.nextLong(bound);
     }
 
     SimEnv newLoop(String name) {

@@ -156,6 +156,11 @@ public final class Simulation {
         turns = runner;
     }
 
+    /** How many cores every node has. The seed picks from 1 to 4. */
+    public int cores() {
+        return 1 + Math.floorMod(seed / 2, 4);
+    }
+
     void takeTurn(String loop, Runnable turn) {
         turns.accept(loop, turn);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Link;
@@ -13,6 +14,7 @@ import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,26 @@ class SimulationTest {
     }
 
     private final Echo echo = new Echo(1);
+
+    @Test
+    void theSeedOrdersThePoolsTasksButNotTheirResults() {
+        assertThat(orderOfTasks(1)).isEqualTo(orderOfTasks(1)).isNotEqualTo(orderOfTasks(2));
+    }
+
+    private static List<Integer> orderOfTasks(long seed) {
+        Echo some = new Echo(seed);
+        List<Integer> numbers = IntStream.range(0, 20).boxed().toList();
+        List<Integer> ran = new ArrayList<>();
+        List<Supplier<Integer>> tasks = numbers.stream()
+                .<Supplier<Integer>>map(number -> () -> {
+                    ran.add(number);
+                    return number;
+                })
+                .toList();
+        List<Integer> results = some.sim.await(done -> some.client.compute(Pool.Priority.BULK, tasks, done));
+        assertThat(results).isEqualTo(numbers);
+        return ran;
+    }
 
     @Test
     void aSeedRepeatsExactly() {

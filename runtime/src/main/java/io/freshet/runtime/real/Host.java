@@ -41,6 +41,7 @@ final class Host implements AdminService.Controls {
     final Map<String, Server<?, ?>> servers = new ConcurrentHashMap<>();
     final List<NettyEnv> loops = new CopyOnWriteArrayList<>();
     final ExecutorService offloaded;
+    final ThreadPool pool;
 
     private final Consumer<Throwable> onFailure;
     private final Map<String, NodeSpec> addresses = new ConcurrentHashMap<>();
@@ -57,6 +58,7 @@ final class Host implements AdminService.Controls {
         this.current = new CurrentConfig(config);
         config.nodes().forEach(this::relocate);
         var _ = current.listen(() -> current.get().nodes().forEach(this::relocate));
+        this.pool = new ThreadPool(self.name(), this::guard);
         this.offloaded = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name(self.name() + "/offload-", 1).factory());
     }

@@ -1,0 +1,75 @@
+package io.freshet.runtime.real;
+
+import io.freshet.runtime.Pool;
+import io.freshet.runtime.Pool.Priority;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Each priority has its own threads, and the kernel ranks them. So a small task needn't wait for a long one to end, and the
+ * ranks also hold against the process's loops. A process that computes nothing has no such threads.
+ */
+final class ThreadPool implements Pool {
+    /** A fifth of a loop's share of a busy core, and a fourteenth. With less, the collector would wait long for them to stop. */
+    private static final int BULK_NICENESS = 7;
+
+    private static final int SPARE_NICENESS = 12;
+    private static final long IDLE_SECONDS = 60;
+
+    /** A thread inherits the niceness of the one that starts it, and can't lower it. So this one starts them all. */
+    private static final ThreadPoolExecutor STARTER =
+            new ScheduledThreadPoolExecutor(1, Niceness.threads("starter-", 0));
+
+    static {
+        STARTER.prestartCoreThread();
+    }
+
+    private final int threads = Runtime.getRuntime().availableProcessors();
+    private final Executor guard;
+    private final ThreadPoolExecutor prompt;
+    private final ThreadPoolExecutor bulk;
+    private final ThreadPoolExecutor spare;
+
+    /** {@code guard} runs a task in the calling thread, and deals with its failure. */
+    ThreadPool(String node, Executor guard) {
+        this.guard = guard;
+        this.prompt = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                Niceness.threads(node + "/prompt-", 0));
+        this.bulk = bounded(Niceness.threads(node + "/bulk-", BULK_NICENESS));
+        this.spare = bounded(Niceness.threads(node + "/spare-", SPARE_NICENESS));
+    }
+
+    @Override
+    public int threads() {
+        return threads;
+    }
+
+    @Override
+    public void execute(Priority priority, Runnable task) {
+        ThreadPoolExecutor chosen = switch (priority) {
+            case PROMPT -> prompt;
+            case BULK -> bulk;
+            case SPARE -> spare;
+        };
+        Runnable guarded = () -> guard.execute(task);
+        boolean isTaken = (priority == Priority.PROMPT || chosen.getPoolSize() == threads)
+                && chosen.getQueue().offer(guarded);
+        if (!isTaken) {
+            STARTER.execute(() -> chosen.execute(guarded));
+        }
+    }
+
+    private ThreadPoolExecutor bounded(ThreadFactory factory) {
+        return new ThreadPoolExecutor(threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+    }
+}
