@@ -18,7 +18,7 @@ ROOT = HERE.parent
 FIRST_PORT, PORTS_A_LANE = int(os.environ.get("BUG_PORT", 10000)), 2200
 MOST_LANES = 10  # The next lane's ports would be among those that Linux gives to outgoing connections.
 CORES_A_LANE, MEMORY_A_LANE, DISK_A_LANE = 3, 9 << 30, 5 << 30
-LEAST_LANES_TO_CHECK = 3
+LANES_TO_CHECK = 3  # scripts/checks/kinds.py leaves room for so many.
 SECONDS_A_SCRIPT = 900
 OK, BUG, NOT_REACHED = "ok", "BUG", "NOT REACHED"
 # When the shell ends, the kernel ends every other process of these namespaces, and undoes their mounts. It also reaps killed nodes.
@@ -135,37 +135,47 @@ def announce(heading: str, scripts: list[Path]) -> None:
         print("", "!" * 100, heading, *(f"  {name(script)}" for script in scripts), "!" * 100, sep="\n")
 
 
-def check() -> bool:
+def open_bugs() -> list[Path]:
     listed = (HERE / "open.txt").read_text().splitlines()
     still_open = [HERE / line for line in listed if line and not line.startswith("#")]
     if missing := [name(script) for script in still_open if not script.is_file()]:
         sys.exit(f"bugs/open.txt names scripts that don't exist: {missing}")
-    timed = [script for script in still_open if is_timed(script)]
-    still_open = [script for script in still_open if script not in timed]
-    announce("LEFT OUT, since each needs 32 cores that run nothing else. bugs/run bugs/timed/* runs them:", timed)
+    return still_open
+
+
+def runnable(scripts: list[Path]) -> list[Path]:
+    can_mount = os.geteuid() == 0 and succeeds("losetup", "--find") and shutil.which("mkfs.ext4")
+    left_out = [] if can_mount else list(filter(mounts_a_disk, scripts))
+    announce("LEFT OUT, since they need root, loop devices and mkfs.ext4:", left_out)
+    return [script for script in scripts if script not in left_out]
+
+
+def check() -> bool:
+    still_open = open_bugs()
     power = [*sorted(HERE.glob("holds/*.py"), reverse=True), *sorted(HERE.glob("lost/power-loss-*.py"))]
     required = [script for script in power if script not in still_open]
-
-    count = lanes_that_fit()
-    if count < LEAST_LANES_TO_CHECK and "BUG_LANES" not in os.environ:
-        announce(
-            "LEFT OUT, since this machine is too small. BUG_LANES=1 bugs/run --check runs them:", required + still_open
-        )
+    announce("LEFT OUT, since they are open bugs:", [script for script in power if script in still_open])
+    count = min(LANES_TO_CHECK, lanes_that_fit())
+    if count < LANES_TO_CHECK and "BUG_LANES" not in os.environ:
+        announce("LEFT OUT, since this machine is too small. BUG_LANES=1 bugs/run --check runs them:", required)
         return True
-    can_mount = os.geteuid() == 0 and succeeds("losetup", "--find") and shutil.which("mkfs.ext4")
-    left_out = [] if can_mount else [script for script in required + still_open if mounts_a_disk(script)]
 
     lanes = Lanes(count)
-    # One group after the other: the open bugs overload the machine on purpose, and must not fail what has to pass.
-    print(f"Scripts that must be ok, {count} at a time:")
-    held = lanes.run([script for script in required if script not in left_out])
-    print("Open bugs, which are expected to show:")
-    shown = lanes.run([script for script in still_open if script not in left_out])
-
+    held = lanes.run(runnable(required))
     failed = [outcome for outcome in held if outcome.word != OK]
     for outcome in failed:
         print(f"\nThe output of {name(outcome.script)}:\n{outcome.output}")
-    announce("LEFT OUT, since they need root, loop devices and mkfs.ext4:", left_out)
+    announce("FAILED:", [outcome.script for outcome in failed])
+    print(f"{len(held) - len(failed)} of {len(held)} are ok. bugs/run --open runs the {len(still_open)} open bugs.")
+    return not failed
+
+
+def show_open_bugs() -> bool:
+    still_open = open_bugs()
+    timed = list(filter(is_timed, still_open))
+    announce("LEFT OUT, since each needs 32 cores that run nothing else. bugs/run bugs/timed/* runs them:", timed)
+    lanes = Lanes(lanes_that_fit())
+    shown = lanes.run(runnable([script for script in still_open if script not in timed]))
     announce(
         "OPEN BUGS THAT DID NOT SHOW. Unless that is luck, take them out of bugs/open.txt:",
         [outcome.script for outcome in shown if outcome.word == OK],
@@ -174,12 +184,9 @@ def check() -> bool:
         "OPEN BUGS WHOSE SCRIPTS DID NOT REACH THEIR QUESTION:",
         [outcome.script for outcome in shown if outcome.word == NOT_REACHED],
     )
-    announce("FAILED:", [outcome.script for outcome in failed])
-    print(
-        f"{len(held) - len(failed)} of {len(held)} required scripts are ok. "
-        f"{sum(outcome.word == BUG for outcome in shown)} of {len(shown)} open bugs showed. The logs are in {lanes.logs}"
-    )
-    return not failed
+    showed = sum(outcome.word == BUG for outcome in shown)
+    print(f"{showed} of {len(shown)} open bugs showed. The logs are in {lanes.logs}")
+    return True
 
 
 def is_timed(script: Path) -> bool:
@@ -202,5 +209,11 @@ def run_by_hand(scripts: list[Path]) -> bool:
 
 
 if __name__ == "__main__":
-    passed = check() if sys.argv[1:] == ["--check"] else run_by_hand([Path(word).resolve() for word in sys.argv[1:]])
+    match sys.argv[1:]:
+        case ["--check"]:
+            passed = check()
+        case ["--open"]:
+            passed = show_open_bugs()
+        case words:
+            passed = run_by_hand([Path(word).resolve() for word in words])
     sys.exit(0 if passed else 1)

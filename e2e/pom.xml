@@ -10,11 +10,6 @@
   <artifactId>freshet-e2e</artifactId>
   <description>Tests of whole clusters.</description>
 
-  <properties>
-    <!-- How many classes run at once. ./check chooses by the machine's cores and memory. -->
-    <e2e.forks>1</e2e.forks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
@@ -57,46 +52,6 @@
   </dependencies>
 
   <profiles>
-    <!-- A simulation takes every core and up to 20 GB, so those run afterwards, by themselves. -->
-    <profile>
-      <id>all-classes</id>
-      <activation>
-        <property>
-          <name>!test</name>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>default-test</id>
-                <configuration>
-                  <forkCount>${e2e.forks}</forkCount>
-                  <runOrder>alphabetical</runOrder>
-                  <excludes>
-                    <exclude>**/simulation/*</exclude>
-                    <exclude>**/*$*</exclude>
-                  </excludes>
-                </configuration>
-              </execution>
-              <execution>
-                <id>simulations</id>
-                <goals>
-                  <goal>test</goal>
-                </goals>
-                <configuration>
-                  <includes>
-                    <include>**/simulation/*Test.java</include>
-                  </includes>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
     <!-- For scripts/fuzz. -->
     <profile>
       <id>jazzer</id>
