@@ -15,10 +15,13 @@ import java.util.stream.Stream;
  */
 public final class FolderFormat {
     /** Raise it with any change to a stored format that this build's readers could not take both ways. */
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     /** This build reads the files of every version since this one as they are, and replaces them as it goes on. */
     private static final int OLDEST = 2;
+
+    /** Folders before this version may hold what their release computed wrongly: see {@link Inheritance}. */
+    private static final int FIRST_TRUSTED = 4;
 
     /** Folders of this version had no stamp. */
     private static final String UNSTAMPED = "1";
@@ -53,7 +56,9 @@ public final class FolderFormat {
                     .orElse(UNSTAMPED);
             if (IntStream.range(OLDEST, VERSION).mapToObj(Integer::toString).anyMatch(found::equals)) {
                 FolderDisk disk = new FolderDisk(folder);
-                Inheritance.mark(disk);
+                if (Integer.parseInt(found) < FIRST_TRUSTED) {
+                    Inheritance.mark(disk);
+                }
                 disk.rename(PREFIX + found, PREFIX + VERSION);
                 return;
             }

@@ -33,9 +33,19 @@ class NodeFolderTest {
         Inheritance.settle(disk, "first");
         FolderFormat.check(scratch);
 
-        assertThat(disk.list("")).contains("format-4").doesNotContain("format-" + format);
+        assertThat(disk.list("")).contains("format-5").doesNotContain("format-" + format);
         assertThat(Inheritance.isPending(disk, "first")).isFalse();
         assertThat(Inheritance.isPending(disk, "second")).isTrue();
+    }
+
+    @Test
+    void aFolderOfFormat4IsRaisedWithNothingToRebuild() throws IOException {
+        Files.createFile(scratch.resolve("format-4"));
+        FolderDisk disk = new FolderDisk(scratch);
+        FolderFormat.check(scratch);
+
+        assertThat(disk.list("")).containsExactly("format-5");
+        assertThat(Inheritance.isPending(disk, "first")).isFalse();
     }
 
     @Test
