@@ -57,6 +57,7 @@ public final class SessionZones {
 
     /** What a word in lower case means, if it is one of this zone's abbreviations. */
     static @Nullable ZoneId meaning(String word, String name) {
+        ZoneAbbreviations.requireUndisputed(word, name);
         return word.matches("[a-z]+") && word.equalsIgnoreCase(posixWord(name))
                 ? named(name)
                 : ZoneAbbreviations.meaning(word, named(name));

@@ -1,6 +1,7 @@
 package io.freshet.expr.value;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.Resources;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,18 @@ final class ZoneAbbreviations {
     /** After this, every zone only repeats its yearly rules. */
     private static final long LAST_MILLIS =
             Instant.parse("2040-01-01T00:00:00Z").toEpochMilli();
+
+    /**
+     * For each word, the zones in which its meaning depends on how the server's zone data was compiled: with the early histories of
+     * zones that have been alike since 1970, or with negative daylight saving.
+     */
+    private static final Map<String, List<String>> DISPUTED =
+            Resources.lines(ZoneAbbreviations.class, "disputed-abbreviations.txt").stream()
+                    .map(line -> List.of(line.split(" ")))
+                    .collect(Collectors.toMap(List::getFirst, words -> words.subList(1, words.size())));
+
+    /** IANA has GMT as their negative daylight saving since 1971, and as their standard time before. Joda-Time's copy does not. */
+    private static final Set<String> IRISH = Set.of("Europe/Dublin", "Eire");
 
     private static final Map<ZoneId, Meanings> MEANINGS = new ConcurrentHashMap<>();
 
@@ -50,6 +64,14 @@ final class ZoneAbbreviations {
         return of(zone).zones().get(word);
     }
 
+    /** Refuses a word in lower case that servers read differently in sessions of this zone. */
+    static void requireUndisputed(String word, String zone) {
+        if (DISPUTED.getOrDefault(word, List.of()).contains(zone)) {
+            throw SqlException.unsupported("the abbreviation " + Ascii.upper(word) + " in a session of " + zone
+                    + ", where a region or an offset can stand for it,");
+        }
+    }
+
     /** Whether a word in lower case has meant several things in a zone. */
     static boolean hasChanged(String word, ZoneId zone) {
         return of(zone).changed().contains(word);
@@ -68,7 +90,9 @@ final class ZoneAbbreviations {
         Map<String, List<ZoneOffsetTransition>> changes = new HashMap<>();
         DateTimeZone rules = rulesOf(region);
         for (long at = Long.MIN_VALUE / 2; rules != null && at < LAST_MILLIS; ) {
-            String word = Ascii.lower(rules.getNameKey(at));
+            // PostgreSQL looks a word up in capitals, so it never finds one such as ChST.
+            String name = rules.getNameKey(at);
+            String word = name.equals(Ascii.upper(name)) ? Ascii.lower(name) : name;
             ZoneOffset offset = ZoneOffset.ofTotalSeconds(rules.getOffset(at) / 1000);
             ZoneOffset before = latest.put(word, offset);
             if (before != null && !before.equals(offset) && word.matches("[a-z]+")) {
@@ -92,6 +116,9 @@ final class ZoneAbbreviations {
                             region, word, ZoneRules.of(first, first, transitions, transitions, List.of())));
         });
         changed.addAll(changes.keySet());
+        if (IRISH.contains(ZoneDatabase.nameOf(region))) {
+            changed.add("gmt");
+        }
         return new Meanings(meanings, changed);
     }
 
