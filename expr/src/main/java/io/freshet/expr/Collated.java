@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public record Collated(Collation collation, Strength strength) {
     /** Weakest first. A string without any is weaker still, and has the collation C. */
     public enum Strength {
+        /** What several followed databases agree on, for text that comes from none of them. */
+        @Tag(4)
+        SHARED,
         /** That of a followed database. */
         @Tag(1)
         DEFAULT,
@@ -49,7 +52,19 @@ public record Collated(Collation collation, Strength strength) {
                 && collation.order().provider() == other.collation.order().provider();
     }
 
+    /** Whether this is what remains of that one and others, so that meeting it again changes nothing. */
+    private boolean hasMet(Collated other) {
+        return collation.name().contains("\"" + other.collation.name() + "\"")
+                && (collation.order().equals(other.collation.order())
+                        || collation.order().provider() == Collation.Provider.CONFLICT)
+                && (collation.letters().isLike(other.collation.letters())
+                        || collation.letters().provider() == Collation.Provider.CONFLICT);
+    }
+
     private Collated conflictWith(Collated other) {
+        if (strength == Strength.DEFAULT && hasMet(other)) {
+            return this;
+        }
         String both = "\"" + collation.name() + "\" and \"" + other.collation.name() + "\"";
         if (strength == Strength.EXPLICIT) {
             throw new SqlException(
@@ -59,7 +74,7 @@ public record Collated(Collation collation, Strength strength) {
         Collation.Letters letters = collation.letters();
         // The defaults of two databases, or their collations of one name, never meet in PostgreSQL. They may be used
         // for whatever they agree on.
-        boolean databases = strength == Strength.DEFAULT
+        boolean databases = strength != Strength.IMPLICIT
                 || (collation.name().equals(other.collation.name())
                         && collation.deterministic()
                         && other.collation.deterministic());
@@ -69,7 +84,7 @@ public record Collated(Collation collation, Strength strength) {
                         databases && order.equals(other.collation.order())
                                 ? order
                                 : Collation.Order.of(Collation.Provider.CONFLICT),
-                        databases && letters.equals(other.collation.letters())
+                        databases && letters.isLike(other.collation.letters())
                                 ? letters
                                 : Collation.Letters.of(Collation.Provider.CONFLICT),
                         databases),

@@ -74,6 +74,17 @@ public record Collation(String name, Order order, Letters letters, boolean deter
         public static Letters of(Provider provider) {
             return new Letters(provider, "", 0);
         }
+
+        /** Whether both give every letter the same cases. */
+        boolean isLike(Letters other) {
+            return equals(other) || (hasIcusUsualCases() && other.hasIcusUsualCases() && unicode == other.unicode);
+        }
+
+        /** These languages change cases in their own way, or break words elsewhere for {@code initcap}. */
+        private boolean hasIcusUsualCases() {
+            return provider == Provider.ICU
+                    && locale.matches("(?!az|el|fi|hy|lt|nl|sv|tr)([a-z]{2}|und)?([-_][A-Z]{2})?");
+        }
     }
 
     /** Whether strings are ordered, and equal, as their bytes are. */

@@ -82,6 +82,53 @@ class FollowedBindingTest {
         assertThat(ofCalls).containsExactly(ENGLISH);
     }
 
+    /** {@code a} is English, {@code b} German, and {@code c} built in. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '"', textBlock = """
+            SELECT a.doc ->> 'n' FROM shop.docs a, de.docs b                                   # en-x-icu
+            SELECT b.doc ->> 'n' FROM shop.docs a, de.docs b                                   # de-x-icu
+            SELECT b.raw -> 'n' ->> 'm' FROM shop.docs a, de.docs b                            # de-x-icu
+            SELECT x ->> 'n' FROM (SELECT DISTINCT b.raw::jsonb x FROM de.docs b) q, shop.docs # de-x-icu
+            SELECT e.value ->> 'n' FROM shop.docs a, de.docs b, json_each(a.raw) e             # en-x-icu
+            SELECT e.key FROM shop.docs a, de.docs b, jsonb_each_text(b.doc) e                 # de-x-icu
+            SELECT max(b.k)::text FROM shop.docs a, de.docs b                                  # de-x-icu
+            SELECT (a.k + 1)::text FROM shop.docs a, de.docs b GROUP BY a.k + 1                # en-x-icu
+            SELECT b.k::text COLLATE "default" FROM shop.docs a, de.docs b                     # de-x-icu
+            SELECT left(b.doc ->> 'n', a.k) || 'x' FROM shop.docs a, de.docs b                 # de-x-icu
+            SELECT theirs ->> 'n' FROM mixed                                                   # de-x-icu
+            SELECT a.raw ->> 'n' FROM shop.docs a, s.names c                                   # en-x-icu
+            SELECT left(c.name, a.k) || 'x' FROM shop.docs a, s.names c                        # C
+            SELECT (a.doc ->> 'n') || (b.doc ->> 'n') FROM shop.docs a, de.docs b              # refused
+            SELECT CASE WHEN a.k > b.k THEN 'a' ELSE 'B' END FROM shop.docs a, de.docs b       # refused
+            WITH RECURSIVE r (t) AS (SELECT ''::text UNION SELECT t || (b.doc ->> 'n') FROM r, shop.docs a, de.docs b) SELECT t COLLATE "C" FROM r # C
+            """)
+    void textKeepsTheDefaultOfItsOwnDatabase(String query, String expected) {
+        catalog = catalog.apply(List.of(
+                new CatalogChange.CreateSource(new SourceDef(2, "de", List.of(), "p", 0, 0)),
+                new CatalogChange.CreateTable(documents(20, "shop", ENGLISH)),
+                new CatalogChange.CreateTable(
+                        documents(21, "de", Collations.named("de-x-icu").orElseThrow()))));
+        define("CREATE TABLE s.names (name text PRIMARY KEY)");
+        define("CREATE MATERIALIZED VIEW mixed AS SELECT b.doc AS theirs FROM shop.docs a JOIN de.docs b USING (k)");
+
+        Collation found = select(query).columns().getFirst().type().collation();
+        if (expected.equals("refused")) {
+            assertThatThrownBy(found::requireOrder).hasMessageContaining("could not determine which collation");
+            assertThat(found.letters().provider()).isEqualTo(Collation.Provider.ICU);
+        } else {
+            assertThat(found.name()).isEqualTo(expected);
+        }
+    }
+
+    private static TableDef documents(long id, String source, Collation collation) {
+        List<ColumnDef> columns = List.of(
+                ColumnDef.of("k", SqlType.INT4),
+                ColumnDef.of("doc", SqlType.JSONB.withDetail(new TypeDetail.DatabaseCollation(collation))),
+                ColumnDef.of("raw", SqlType.JSON));
+        return new TableDef(id, source, "docs", columns, List.of(0))
+                .with(new Upstream(id, List.of(1L, 2L, 3L), 0, 0, false, Upstream.Heirs.NONE, collation, null));
+    }
+
     @Test
     void aFieldOfARecordHasItsCollation() {
         assertThat(select("SELECT name FROM shop.child, jsonb_to_record(to_jsonb(k)) AS r (name jsonb)")

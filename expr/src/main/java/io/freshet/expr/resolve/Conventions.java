@@ -5,6 +5,7 @@ import io.freshet.expr.Collated;
 import io.freshet.expr.Collation;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
@@ -19,21 +20,31 @@ import org.jspecify.annotations.Nullable;
  * What a statement's values mean where nothing in them says.
  *
  * @param zone the time zone; null for UTC
- * @param collation the default collation; null for C
+ * @param collation the default collation, or what several agree on; null for C
  * @param currency that of {@code money}; null for the C locale's
  * @param writtenFor the enums as they were when the statement was written, if that was before now
  * @param encoding that of a database which it reads, if that is not UTF-8
+ * @param origins null unless the databases that it reads have different default collations
  */
 public record Conventions(
         @Nullable String zone,
         @Nullable Collation collation,
         TypeDetail.@Nullable Currency currency,
         List<TypeDetail.Enumeration> writtenFor,
-        @Nullable String encoding) {
+        @Nullable String encoding,
+        @Nullable Origins origins) {
+    /** Tells which databases a value is made from. */
+    @FunctionalInterface
+    public interface Origins {
+        /** Their default collation, or null if that is C or there are none. */
+        @Nullable
+        Collated defaultOf(Expr value);
+    }
+
     public static final Conventions PLAIN = inZone(null);
 
     public Conventions(@Nullable String zone, @Nullable Collation collation, TypeDetail.@Nullable Currency currency) {
-        this(zone, collation, currency, List.of(), null);
+        this(zone, collation, currency, List.of(), null, null);
     }
 
     public static Conventions inZone(@Nullable String zone) {
@@ -41,7 +52,7 @@ public record Conventions(
     }
 
     Conventions movedTo(@Nullable String otherZone) {
-        return new Conventions(otherZone, collation, currency, writtenFor, encoding);
+        return new Conventions(otherZone, collation, currency, writtenFor, encoding, origins);
     }
 
     /** Reads a literal. As in a view of PostgreSQL's, a label stands for the same value after it has been renamed. */
@@ -73,7 +84,7 @@ public record Conventions(
     /** The collation of a function's result, if its operands don't decide it. An encoding is a {@code name}, which is in C. */
     @Nullable
     Collated ofResult(String function) {
-        return collation != null && function.equals("convert_from")
+        return (collation != null || origins != null) && function.equals("convert_from")
                 ? new Collated(Collation.C, Collated.Strength.IMPLICIT)
                 : null;
     }
@@ -85,7 +96,27 @@ public record Conventions(
             Collated own = operand.type().scalar().collated();
             met = Collated.meet(met, own != null && operand instanceof Expr.Column ? own.asColumn() : own);
         }
-        return met == null && collation != null ? new Collated(collation, Collated.Strength.DEFAULT) : met;
+        boolean decided = met == null
+                ? origins != null && collation == null && operands.stream().anyMatch(Conventions::isStoredText)
+                : met.strength() != Collated.Strength.SHARED;
+        return decided ? met : defaultOf(operands);
+    }
+
+    private static boolean isStoredText(Expr operand) {
+        return operand.type().isCollatable() && Exprs.anyMatch(operand, Expr.Column.class::isInstance);
+    }
+
+    /** The default collation of the databases that these come from, or else the statement's. */
+    @Nullable
+    Collated defaultOf(List<Expr> operands) {
+        if (origins == null) {
+            return collation == null ? null : new Collated(collation, Collated.Strength.DEFAULT);
+        }
+        Collated met = collation == null ? null : new Collated(collation, Collated.Strength.SHARED);
+        for (Expr operand : operands) {
+            met = Collated.meet(met, origins.defaultOf(operand));
+        }
+        return met;
     }
 
     /** With the currency or the database's collation of the first operand of its kind that has one. */
@@ -94,7 +125,8 @@ public record Conventions(
         if (kind != TypeKind.MONEY && kind != TypeKind.CITEXT && kind != TypeKind.JSONB) {
             return type;
         }
-        TypeDetail ofDatabase = collation == null ? null : new TypeDetail.DatabaseCollation(collation);
+        Collated home = defaultOf(operands);
+        TypeDetail ofDatabase = home == null ? null : new TypeDetail.DatabaseCollation(home.collation());
         return type.withDetail(operands.stream()
                 .map(operand -> operand.type().scalar())
                 .filter(other -> other.kind() == kind)

@@ -142,7 +142,7 @@ public final class Resolver {
         }
         Collation chosen = collation != null
                 ? Encodings.collation(conventions.encoding(), collation)
-                : conventions.complete(SqlType.TEXT).collation();
+                : SqlType.TEXT.with(conventions.defaultOf(List.of(string))).collation();
         SqlType type = string.type().with(new Collated(chosen, Collated.Strength.EXPLICIT));
         return string instanceof Expr.Column ? new Expr.Cast(string, type, false) : Conventions.relabel(string, type);
     }

@@ -218,8 +218,8 @@ final class AggregateBinder {
             throw Parser.tooManyColumns("a query's aggregates");
         }
         Level.Aggregation aggregation = new Level.Aggregation(call, dependsOnOrder(call.kind()) ? order : List.of());
-        return ExplicitCollations.keptBy(
-                level.aggregates.computeIfAbsent(aggregation, _ -> context.ids.fresh(call.type())));
+        return ExplicitCollations.keptBy(level.aggregates.computeIfAbsent(
+                aggregation, _ -> context.ids.madeFrom(call.arguments(), call.type())));
     }
 
     private Level levelFor(List<Expr> operands) {

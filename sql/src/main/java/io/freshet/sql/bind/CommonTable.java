@@ -2,8 +2,10 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.rel.ColumnIds;
@@ -14,6 +16,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,8 +161,7 @@ final class CommonTable {
         Selection unsettled = queries.bind(first, inner);
         Selection base = named(unsettled);
         List<SqlType> types = Lists.map(base.values(), ExplicitCollations::typeOf);
-        Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
-        self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
+        Rel scan = scanSelf(base, types);
         Selection step = queries.bind(union.operands().getLast(), inner);
         if (selfReferences == 0) {
             return named(queries.combine(
@@ -168,7 +170,14 @@ final class CommonTable {
                     new QueryBinder(context)
                             .widen(union, Lists.map(unsettled.values(), ExplicitCollations::typeOf), step)));
         }
-        if (!new QueryBinder(context).widen(union, types, step).equals(types)) {
+        List<SqlType> overall = withDefaultsOf(types, queries.widen(union, types, step));
+        if (!overall.equals(types)) {
+            types = overall;
+            base = base.withValues(queries.cast(base.values(), types));
+            scan = scanSelf(base, types);
+            step = queries.bind(union.operands().getLast(), inner);
+        }
+        if (!queries.widen(union, types, step).equals(types)) {
             throw new SqlException(
                     SqlState.DATATYPE_MISMATCH,
                     "recursive query \"" + definition.name()
@@ -197,5 +206,29 @@ final class CommonTable {
 
     private SqlException invalid(String problem) {
         return new SqlException(SqlState.INVALID_RECURSION, "recursive query \"" + definition.name() + "\" " + problem);
+    }
+
+    private Rel scanSelf(Selection base, List<SqlType> types) {
+        Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
+        self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
+        selfReferences = 0;
+        return scan;
+    }
+
+    /** PostgreSQL has one default collation, so the terms of a recursive query can't differ in that. */
+    private static List<SqlType> withDefaultsOf(List<SqlType> types, List<SqlType> overall) {
+        return IntStream.range(0, types.size())
+                .mapToObj(i -> {
+                    SqlType wider = overall.get(i).scalar();
+                    Collated collated = wider.collated();
+                    SqlType type = types.get(i).scalar().kind() == wider.kind()
+                                    && wider.detail() instanceof TypeDetail.DatabaseCollation
+                            ? types.get(i).withDetail(wider.detail())
+                            : types.get(i);
+                    return collated != null && collated.strength() == Collated.Strength.DEFAULT
+                            ? type.with(collated)
+                            : type;
+                })
+                .toList();
     }
 }

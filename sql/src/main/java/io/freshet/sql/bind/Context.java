@@ -4,7 +4,6 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -45,6 +44,9 @@ final class Context {
     final ColumnIds ids = new ColumnIds();
     final Subqueries subqueries = new Subqueries(ids);
     final ColumnNames names = new ColumnNames();
+    /** Whether it matters which database each column comes from. */
+    final boolean tracesOrigins;
+
     /** The columns that PostgreSQL has in the system relations that the statement reads. */
     final Set<String> systemColumns = new HashSet<>();
 
@@ -81,7 +83,8 @@ final class Context {
         this.readTwice = readTwice;
         this.environment = environment;
         this.databases = databases;
-        this.resolver = new Resolver(declared, databases.conventions(environment.zone()));
+        this.tracesOrigins = databases.disagree();
+        this.resolver = new Resolver(declared, databases.conventions(environment.zone(), ids::defaultOf));
         this.resolver.readLiteralsIn(environment.literalZone());
         this.parameters = Math.max(declared.size(), highestParameter);
     }
@@ -106,18 +109,18 @@ final class Context {
                 () -> binder.apply(new Context(environment, declared, highestParameter, databases, readTwice));
         try {
             T bound = attempt.get();
-            if (readTwice.isEmpty() && databases.conventions(null).equals(Conventions.PLAIN)) {
+            if (readTwice.isEmpty() && databases.lendNothing()) {
                 return bound;
             }
         } catch (SqlException e) {
-            if (databases.conventions(null).equals(Conventions.PLAIN)) {
+            if (databases.lendNothing()) {
                 throw e;
             }
         }
-        int known = readTwice.size();
+        int known = readTwice.size() + databases.count();
         T bound = attempt.get();
         // An attempt that failed has not seen the whole statement.
-        return readTwice.size() == known ? bound : attempt.get();
+        return readTwice.size() + databases.count() == known ? bound : attempt.get();
     }
 
     Catalog catalog() {

@@ -13,6 +13,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.Upstream;
 import io.freshet.sql.ast.TypeName;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,11 +47,48 @@ final class Databases {
         sources.stream().filter(source -> !source.equals(Frontier.TIME)).forEach(read::add);
     }
 
-    /** A statement has a database's default collation, and its currency, if all that it reads agrees on them. */
-    Conventions conventions(@Nullable String zone) {
+    /** How many sources the statement has been seen to read. */
+    int count() {
+        return read.size();
+    }
+
+    /** Whether the statement means what it would if it read nothing. */
+    boolean lendNothing() {
+        return conventions(null, _ -> null).equals(Conventions.PLAIN);
+    }
+
+    /** Whether what the statement reads has several default collations. */
+    boolean disagree() {
+        return read.stream().map(this::collationOf).distinct().count() > 1;
+    }
+
+    /** What the default collations of these sources agree on, or null if one of them is C. */
+    @Nullable
+    Collated defaultOf(Collection<String> sources) {
+        Collated met = null;
+        for (String source : sources) {
+            Optional<Collation> own = collationOf(source);
+            if (own.isPresent()) {
+                met = Collated.meet(met, new Collated(own.get(), Collated.Strength.DEFAULT));
+            } else if (!source.equals(Frontier.TIME)) {
+                return null;
+            }
+        }
+        return met;
+    }
+
+    private Optional<Collation> collationOf(String source) {
+        return upstreamsOf(source)
+                .flatMap(upstream -> Stream.ofNullable(upstream.collation()))
+                .findFirst();
+    }
+
+    /** A statement has a database's currency if all that it reads agrees on that. */
+    Conventions conventions(@Nullable String zone, Conventions.Origins origins) {
+        Collated agreed = defaultOf(read);
         return new Conventions(
                 zone,
-                shared(source -> upstreamsOf(source).flatMap(upstream -> Stream.ofNullable(upstream.collation()))),
+                agreed == null ? null : agreed.collation(),
                 shared(source -> typesOf(source)
                         .map(SqlType::detail)
                         .filter(TypeDetail.Currency.class::isInstance)
@@ -60,7 +98,8 @@ final class Databases {
                         .flatMap(this::upstreamsOf)
                         .flatMap(upstream -> Stream.ofNullable(upstream.encoding()))
                         .findFirst()
-                        .orElse(null));
+                        .orElse(null),
+                disagree() ? origins : null);
     }
 
     private Stream<Upstream> upstreamsOf(String source) {

@@ -102,7 +102,7 @@ final class Grouping {
     }
 
     private Column columnFor(Expr key) {
-        return key instanceof Column column && level.isInput(column) ? column : context.ids.fresh(key.type());
+        return key instanceof Column column && level.isInput(column) ? column : context.ids.freshFor(key);
     }
 
     /** An expression over the input, as one over the groups. */

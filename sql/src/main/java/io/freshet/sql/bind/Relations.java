@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.plan.Catalog;
@@ -53,8 +54,7 @@ final class Relations {
     }
 
     Input scan(ViewDef view) {
-        context.databases.read(view.sources());
-        return input(Catalog.VIEW_SCHEMA, view.name(), view.scan(), view.columns());
+        return readFrom(view.sources(), input(Catalog.VIEW_SCHEMA, view.name(), view.scan(), view.columns()));
     }
 
     Input scan(TableDef table) {
@@ -62,8 +62,16 @@ final class Relations {
     }
 
     Input scan(TableDef table, boolean only) {
-        context.databases.read(List.of(table.source()));
-        return rowsOf(table, only);
+        return readFrom(List.of(table.source()), rowsOf(table, only));
+    }
+
+    private Input readFrom(List<String> sources, Input rows) {
+        context.databases.read(sources);
+        if (context.tracesOrigins) {
+            Collated theirs = context.databases.defaultOf(sources);
+            rows.rel().columns().forEach(column -> context.ids.giveDefault(column, theirs));
+        }
+        return rows;
     }
 
     /** A table that is only written, and so lends the statement nothing of its database. */

@@ -24,7 +24,8 @@ final class SetCalls {
     private final Set<Expr> expanded = new HashSet<>();
 
     Column element(Expr array, ColumnIds ids) {
-        return elements.computeIfAbsent(array, _ -> ids.fresh(array.type().elementType()));
+        return elements.computeIfAbsent(
+                array, _ -> ids.madeFrom(List.of(array), array.type().elementType()));
     }
 
     /** The columns of all the calls so far. */

@@ -145,7 +145,11 @@ final class TableFunctions {
     }
 
     private List<Column> elements(List<Expr> arrays) {
-        return context.ids.fresh(
-                Lists.append(Lists.map(arrays, array -> array.type().elementType()), SqlType.INT8));
+        return Lists.append(
+                Lists.map(
+                        arrays,
+                        array -> context.ids.madeFrom(
+                                List.of(array), array.type().elementType())),
+                context.ids.fresh(SqlType.INT8));
     }
 }

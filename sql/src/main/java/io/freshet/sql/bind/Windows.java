@@ -88,7 +88,7 @@ final class Windows {
      * are computed from the item, which must still be found in them: a constant would be folded.
      */
     Column standIn(Expr item, ColumnIds ids) {
-        return standIns.computeIfAbsent(item, _ -> ids.fresh(item.type()));
+        return standIns.computeIfAbsent(item, _ -> ids.freshFor(item));
     }
 
     /**

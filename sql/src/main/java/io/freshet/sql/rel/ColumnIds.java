@@ -2,18 +2,27 @@ package io.freshet.sql.rel;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the identities of one statement's columns. */
 public final class ColumnIds {
     /** Every operator holds sets of identities, so their number bounds the memory that binding takes. */
     private static final int MAX_COLUMNS = 50_000;
+
+    /** The default collation of the databases that each column comes from, in a statement whose databases disagree. */
+    private final Map<Integer, Collated> defaults = new HashMap<>();
 
     private int next;
 
@@ -30,9 +39,43 @@ public final class ColumnIds {
         return types.stream().map(this::fresh).toList();
     }
 
+    /** A fresh column for a value. */
+    public Column freshFor(Expr value) {
+        return madeFrom(List.of(value), value.type());
+    }
+
+    /** A fresh column for what is computed from these. */
+    public Column madeFrom(List<? extends Expr> operands, SqlType type) {
+        Column column = fresh(type);
+        if (!defaults.isEmpty()) {
+            operands.forEach(operand -> giveDefault(column, defaultOf(operand)));
+        }
+        return column;
+    }
+
+    public void giveDefault(Column column, @Nullable Collated ofDatabase) {
+        if (ofDatabase != null) {
+            defaults.merge(column.index(), ofDatabase, Collated::meet);
+        }
+    }
+
+    /** The default collation of the databases whose columns a value is made from, or null if that is C or not known. */
+    public @Nullable Collated defaultOf(Expr value) {
+        if (value instanceof Column column) {
+            return column.type().scalar().detail() instanceof TypeDetail.DatabaseCollation(Collation own)
+                    ? new Collated(own, Collated.Strength.DEFAULT)
+                    : defaults.get(column.index());
+        }
+        Collated met = null;
+        for (Expr child : value.children()) {
+            met = Collated.meet(met, defaultOf(child));
+        }
+        return met;
+    }
+
     /** A fresh column for each value, of that value's type. */
     public List<Column> freshFor(List<? extends Expr> values) {
-        return values.stream().map(value -> fresh(value.type())).toList();
+        return values.stream().map(this::freshFor).toList();
     }
 
     /** The identities of the columns that these expressions read. */

@@ -26,7 +26,7 @@ public final class Extension {
         if (value instanceof Column column && existing.get(column.index())) {
             return column;
         }
-        Column column = added.computeIfAbsent(value, _ -> ids.fresh(value.type()));
+        Column column = added.computeIfAbsent(value, _ -> ids.freshFor(value));
         existing.set(column.index());
         return column;
     }
