@@ -24,7 +24,7 @@ the second's rows. The developer had found by reading that no backup had the nam
 A view now stores its tables' names on the server too, so a backup has those of tables that are gone.
 
 **The exception.** A database that was made again, as from a dump, has other oids. Withholding every name there would fail all views of an ordinary recovery. So a table in `public` is taken on trust, unless some tables are recognized
-and it is younger than they all are. If the original was of another schema, and is gone, the view then reads the wrong table. Nothing in such a backup tells the two cases apart. This stays open, as `old-backup-passes-a-view-to-a-table-in-public`.
+and it is younger than they all are. If the original was of another schema, and is gone, the view then reads the wrong table. Nothing in such a backup tells the two cases apart. That was `old-backup-passes-a-view-to-a-table-in-public`.
 A table that was already gone under an earlier release is taken for one of `public` too.
 
 **Failed attempt.** Trusting only tables that are older than the publication, which a dump makes last, failed `PostgresUpgradeTest`: its server is made again with the publication first.
@@ -41,5 +41,21 @@ A table that was already gone under an earlier release is taken for one of `publ
 
 **Test.** `aTableThatWasAwayAtTheUpgradeGetsItsName`, seen failing with the marks taken out. The script showed the longer name before, and shows the plain one now.
 
-**Open** (`view-of-a-table-that-was-away-at-an-upgrade-stays-failed`). The view must be replaced. No fix is possible: 0.2.0 stores the same bytes whether the table was `app.orders` or another tenant's, so whatever lets this view through lets
+**What was left** (`view-of-a-table-that-was-away-at-an-upgrade-stays-failed`). The view must be replaced. No fix is possible: 0.2.0 stores the same bytes whether the table was `app.orders` or another tenant's, so whatever lets this view through lets
 that one read a stranger's rows. The same holds for the exception above. Its slot doesn't tell the cases apart either, since a cluster that was resynced onto a dump has one, and recognizes no table.
+
+## The operator knows
+
+Both leftovers came from making Freshet decide something that it can't know. Trusting `public` kept an ordinary recovery working, at the price of a wrong row in a rare one.
+
+**Fix.** Nothing is taken on trust. A table that isn't recognized takes the name without the views and grants, in any schema. After a backup of 0.1.0, which kept no numbers of
+columns, views that need a column outside the key fail too. `ALTER SOURCE ... REATTACH` is the operator's word that the names are right: it replaces those views over the tables
+that have the names now, and gives the grants back. For that, a table keeps the identity of the one whose name it took.
+
+**Weighed and dropped.** A table whose columns have the numbers 1 to n, under the old names in the old order, looks proved. It isn't, since 0.1.0 followed column lists and
+left out generated columns, so the second column that it saw need not have been number 2.
+
+**Test.** Three cases of `EarlierIdentitiesTest`, `PostgresUpgradeTest`, whose server has other oids, and both scripts.
+
+**Limits.** A role's lapsed grants are forgotten at its next `GRANT` or `REVOKE`, so reattach first. That is also why a second `REATTACH` can't undo a `REVOKE`.
+When a folder of 0.1.0 is upgraded in place, its recognized tables' columns still go by their names, as they did in that release.

@@ -38,4 +38,6 @@ assert until(lambda: attempt(db, "SELECT state FROM freshet.sources WHERE name =
 until(lambda: attempt(db, "SELECT * FROM for_acme") == [("of public",)], 10)
 got = attempt(db, "SELECT * FROM for_acme")
 assert isinstance(got, list) or got.startswith("55000"), got
-verdict(isinstance(got, str), f"acme's view gives {got}")
+attempt(db, "ALTER SOURCE shop REATTACH")
+later = attempt(db, "SELECT * FROM for_acme")
+verdict(isinstance(got, str) and later == [("of public",)], f"acme's view gives {got}, and after REATTACH {later}")

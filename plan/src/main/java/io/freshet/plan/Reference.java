@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.Hashing;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,9 +48,22 @@ public record Reference(
     /** Lost, if it needs a table, column or label with one of these identities. */
     public Reference without(Set<Long> identities) {
         return identities.contains(relation)
-                        || columns.stream().anyMatch(column -> column.needed() && column.hasAny(identities))
+                        || columns.stream()
+                                .anyMatch(column -> column.needed()
+                                        && (column.hasAny(identities)
+                                                || identities.contains(within(relation, column.id()))))
                 ? new Reference(schema, name, relation, columns, sqlName, true)
                 : this;
+    }
+
+    /** An identity for a column whose id tells it only from the others of its table. */
+    public static long within(long relation, long columnId) {
+        return Hashing.combine(~relation, columnId);
+    }
+
+    /** No longer lost: it means whatever has its names now. */
+    public Reference reattached() {
+        return new Reference(schema, name, relation, columns, sqlName, null);
     }
 
     /** Now that it has been found to mean this table. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sqlName the original's, with its schema. Earlier releases didn't keep it.
  * @param otherKey the places of the original's primary key, if its rows are known by something else
  * @param original null if its server did not say, or an earlier release defined it
+ * @param namesake the identity of an earlier release's table whose name it took, and which it may or may not be
  */
 public record Upstream(
         long relation,
@@ -37,7 +38,8 @@ public record Upstream(
         @Nullable Boolean guardsWholeRows,
         @Nullable String sqlName,
         @Nullable List<Integer> otherKey,
-        @Nullable Original original) {
+        @Nullable Original original,
+        @Nullable Long namesake) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -102,7 +104,9 @@ public record Upstream(
             Heirs heirs,
             @Nullable Collation collation,
             @Nullable String encoding) {
-        this(relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null, null, null);
+        this(
+                relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null, null, null,
+                null);
     }
 
     /** The first position at which the table may be read. */
@@ -123,7 +127,8 @@ public record Upstream(
                 guardsWholeRows,
                 sqlName,
                 otherKey,
-                original);
+                original,
+                namesake);
     }
 
     public Upstream with(Heirs others) {
@@ -139,7 +144,8 @@ public record Upstream(
                 guardsWholeRows,
                 sqlName,
                 otherKey,
-                original);
+                original,
+                namesake);
     }
 
     public Upstream witnessed(Witness latest) {
@@ -171,6 +177,24 @@ public record Upstream(
                 guardsWholeRows,
                 name,
                 key,
-                known);
+                known,
+                namesake);
+    }
+
+    public Upstream namedAfter(@Nullable Long earlier) {
+        return new Upstream(
+                relation,
+                columnIds,
+                retypes,
+                copiedAt,
+                replaces,
+                heirs,
+                collation,
+                encoding,
+                guardsWholeRows,
+                sqlName,
+                otherKey,
+                original,
+                earlier);
     }
 }

@@ -47,7 +47,7 @@ public record ViewDef(
         @Nullable String dialect,
         @Nullable Long writtenAt) {
     /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
-    public static final String DIALECT = "3 " + TimeZones.rulesVersion();
+    public static final String DIALECT = "4 " + TimeZones.rulesVersion();
 
     /** Lower ids are kept for what is built in. */
     private static final long DERIVED_ID_BIT = 1L << 62;
@@ -201,7 +201,7 @@ public record ViewDef(
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
     public ViewDef failed(long newId, String reason) {
         String advice = meanings().stream().anyMatch(reference -> reference.lost() != null)
-                ? ". Mend it with CREATE OR REPLACE"
+                ? ". Mend it with CREATE OR REPLACE, or accept the tables that have the names now with ALTER SOURCE ... REATTACH"
                 : ". Put back what it reads, or mend it with CREATE OR REPLACE";
         return failing(newId, reason, advice, sources);
     }

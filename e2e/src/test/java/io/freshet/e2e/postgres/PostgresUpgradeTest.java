@@ -41,6 +41,10 @@ class PostgresUpgradeTest {
                     "ALTER SOURCE shop SET (primary '" + servers.url(servers.primary(), "shop") + "')",
                     "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
 
+            // The server's tables have other oids than those that the views were made for.
+            assertThatThrownBy(() -> Following.rows(client, "TABLE plain")).hasMessageContaining("REATTACH");
+            Following.rows(client, "ALTER SOURCE shop REATTACH");
+
             List<String> views = Files.readAllLines(FOLDERS.resolve("postgres-views.sql"));
             List<String> shown = Files.readAllLines(freshet.dir().resolve("shown"));
             for (String statement : views) {

@@ -59,6 +59,7 @@ final class SourceChanges {
                     servers.setHold(source.get(), owner, installed);
                     return Done.DONE;
                 });
+            case SourceStatement.Reattach _ -> throw new IllegalStateException("REATTACH only changes the catalog");
             case SourceStatement.Drop _ -> {
                 transaction.define(bound.changes());
                 bound.notices().forEach(session::notice);

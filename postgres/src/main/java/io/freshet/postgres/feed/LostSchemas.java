@@ -2,6 +2,7 @@ package io.freshet.postgres.feed;
 
 import io.freshet.core.Hashing;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Layout;
@@ -25,9 +26,6 @@ final class LostSchemas {
     private final Map<String, List<Layout.Table>> byName = new HashMap<>();
     private final Map<Long, Layout.Table> byIdentity = new HashMap<>();
 
-    /** The highest among the tables that are recognized. A table with a higher one was made after them all. */
-    private final long newestOid;
-
     LostSchemas(SourceDef source, List<TableDef> known, Layout layout) {
         this.source = source;
         this.known = known.stream().filter(table -> table.sqlName() == null).toList();
@@ -40,31 +38,21 @@ final class LostSchemas {
             LongStream.rangeClosed(0, source.resyncs())
                     .forEach(resyncs -> byIdentity.put(Schema.identityOf(source, resyncs, table.oid()), table));
         }
-        this.newestOid = this.known.stream()
-                .flatMap(table -> originalOf(table).stream())
-                .mapToLong(Layout.Table::oid)
-                .max()
-                .orElse(Long.MAX_VALUE);
     }
 
     /**
-     * The table that is called on the server as this one was, if that can be told. A database that has been made again, as from a
-     * dump, has other oids. So the usual schema is taken on trust, unless its table is seen to be a later one. A table that has
-     * the oid under another name may have been renamed, or have got that oid from a dump.
+     * The table that is called on the server as this one was, if that can be told. A table that has the oid under another name may
+     * have been renamed, or have got that oid from a dump.
      */
     Optional<Layout.Table> namesakeOf(TableDef known) {
         List<Layout.Table> candidates = byName.getOrDefault(known.name(), List.of());
-        Optional<Layout.Table> original = originalOf(known);
-        return original.isPresent()
-                ? original.filter(candidates::contains)
-                        .or(() -> candidates.stream()
+        return originalOf(known)
+                .flatMap(original -> candidates.contains(original)
+                        ? Optional.of(original)
+                        : candidates.stream()
                                 .filter(table ->
-                                        table.schema().equals(original.get().schema())
-                                                && isBorrowed(known, original.get()))
-                                .findFirst())
-                : candidates.stream()
-                        .filter(table -> table.schema().equals(TableNames.USUAL_SCHEMA) && table.oid() < newestOid)
-                        .findFirst();
+                                        table.schema().equals(original.schema()) && isBorrowed(known, original))
+                                .findFirst());
     }
 
     /** Release 0.2.0 could give a table the identity of another that it followed too. */
@@ -79,6 +67,15 @@ final class LostSchemas {
         return known.stream()
                 .flatMap(table -> Stream.ofNullable(byIdentity.get(table.relation()))
                         .flatMap(now -> new Renamings(source, table, now).sinceEarlierRelease()));
+    }
+
+    /** The columns of which release 0.1.0 kept only the names. Those of a key are part of their table's identity. */
+    static Stream<Long> unnumberedColumns(List<TableDef> known) {
+        return known.stream()
+                .filter(table -> table.upstream() == null)
+                .flatMap(table -> table.visiblePlaces().stream()
+                        .filter(place -> !table.primaryKey().contains(place))
+                        .map(place -> Reference.within(table.relation(), table.columnId(place))));
     }
 
     Optional<Layout.Table> originalOf(TableDef known) {

@@ -6,6 +6,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
@@ -132,6 +133,16 @@ public final class Schema {
         return schema;
     }
 
+    /** For a catalog out of a backup, since which any column may have taken another's name. */
+    Schema restored(List<TableDef> known) {
+        return doubting(LostSchemas.unnumberedColumns(known));
+    }
+
+    private boolean isUnsure(TableDef table, int place) {
+        return unsure.contains(table.columnId(place))
+                || unsure.contains(Reference.within(table.relation(), table.columnId(place)));
+    }
+
     private Schema doubting(Stream<Long> columns) {
         if (unsure.addAll(columns.toList())) {
             salt = newId();
@@ -173,7 +184,7 @@ public final class Schema {
             TableDef before = lastDefinitionOf(table, name);
             List<Integer> places = table.columns().stream()
                     .map(column -> placeOf(column, known, before))
-                    .map(place -> before != null && place >= 0 && unsure.contains(before.columnId(place)) ? -1 : place)
+                    .map(place -> before != null && place >= 0 && isUnsure(before, place) ? -1 : place)
                     .toList();
             Layout.Table since = before == null ? null : keptSince.apply(table).orElse(null);
             TableDef altered = before == null || since == null ? null : alter(before, name, table, places);
@@ -194,7 +205,16 @@ public final class Schema {
         Known known = byOid.get(table.published().oid());
         Upstream.Original last = known == null ? null : known.table().original();
         List<String> key = table.published().otherKey();
+        Long namesake = Optional.ofNullable(
+                        lastDefinitionOf(table.published(), table.table().name()))
+                .map(TableDef::upstream)
+                .map(Upstream::namesake)
+                .or(() -> naming.lostHolderOf(table.table().name()))
+                .filter(relation ->
+                        !shared.contains(relation) && relation != table.table().relation())
+                .orElse(null);
         return table.with(table.upstream()
+                .namedAfter(namesake)
                 .describing(
                         table.published().sqlName(),
                         key == null ? null : placesOf(key, table.table().columns()),

@@ -136,6 +136,9 @@ final class Snapshot {
                 : before != null && before.resyncs() == source.resyncs()
                         ? Schema.byIdentity(source, last.get(), naming)
                         : Schema.byName(source, last.get().definitions(), naming, layout);
+        if (before == null) {
+            schema = schema.restored(catalog.tablesOf(source.name()));
+        }
         List<Followed> tables =
                 schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
                         .map(table -> table.with(table.upstream()

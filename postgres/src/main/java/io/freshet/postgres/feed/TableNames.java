@@ -8,7 +8,6 @@ import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
-import io.freshet.postgres.server.Session;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 record TableNames(List<Claim> claims) {
     static final TableNames NONE = new TableNames(List.of());
 
-    static final String USUAL_SCHEMA = "public";
+    private static final String USUAL_SCHEMA = "public";
 
     /** In place of a name on the server that can't be told. No table has it. */
     private static final String LOST = "";
@@ -65,6 +64,9 @@ record TableNames(List<Claim> claims) {
             Set<String> used = namesInViews(catalog, source);
             ledger.formerNames().stream()
                     .filter(claim -> used.contains(claim.name()))
+                    // Release 0.3.0 guessed the usual schema.
+                    .map(claim ->
+                            claim.guessedFor() == null ? claim : new Claim(claim.name(), LOST, 0, claim.guessedFor()))
                     .forEach(claims::add);
         }
         return new TableNames(claims);
@@ -85,7 +87,7 @@ record TableNames(List<Claim> claims) {
         return withNamesInViews(claims, catalog, source.name());
     }
 
-    /** With those of tables that are gone or renamed. One that an earlier release lost is taken for the usual schema's. */
+    /** With those of tables that are gone or renamed. */
     private static TableNames withNamesInViews(List<Claim> present, Catalog catalog, String source) {
         Map<String, Claim> claims = new LinkedHashMap<>();
         present.forEach(claim -> claims.put(claim.name(), claim));
@@ -97,9 +99,7 @@ record TableNames(List<Claim> claims) {
                 gone.computeIfAbsent(reference.name(), _ -> new ArrayList<>()).add(reference.relation());
             }
         });
-        gone.forEach((name, relations) -> claims.putIfAbsent(
-                name,
-                new Claim(name, Session.identifier(USUAL_SCHEMA) + "." + Session.identifier(name), 0, relations)));
+        gone.forEach((name, relations) -> claims.putIfAbsent(name, new Claim(name, LOST, 0, relations)));
         return new TableNames(List.copyOf(claims.values()));
     }
 
@@ -149,6 +149,16 @@ record TableNames(List<Claim> claims) {
                         !sqlNames.getOrDefault(claim.name(), claim.sqlName()).equals(claim.sqlName()))
                 .flatMap(claim -> Stream.ofNullable(claim.guessedFor()).flatMap(List::stream))
                 .filter(relation -> !present.contains(relation));
+    }
+
+    /** The identity of the one table that had this name, if it can't be told what that was called on the server. */
+    Optional<Long> lostHolderOf(String name) {
+        List<Long> holders = claims.stream()
+                .filter(claim -> claim.guessedFor() != null && claim.name().equals(name))
+                .flatMap(claim -> Stream.ofNullable(claim.guessedFor()).flatMap(List::stream))
+                .distinct()
+                .toList();
+        return holders.stream().filter(_ -> holders.size() == 1).findFirst();
     }
 
     /** The claims that are left once these names have been given. */

@@ -101,7 +101,7 @@ class EarlierIdentitiesTest {
         "60, cord, 30, fails",
         "60, public, 30, fails",
         "60, cord, 70, fails",
-        "60, public, 70, orders",
+        "60, public, 70, fails",
     })
     void aNameOfAnUnknownSchemaPassesOnlyToATableThatIsRecognized(long oid, String schema, long ofOther, String read) {
         earlier(
@@ -114,6 +114,14 @@ class EarlierIdentitiesTest {
 
         assertThat(readBy("v")).isEqualTo(read);
         assertThat(granted()).hasSize(read.equals("fails") ? 0 : 1);
+
+        reattach();
+        assertThat(readBy("v")).isEqualTo("orders");
+        assertThat(granted()).containsExactly("orders");
+
+        run("REVOKE SELECT ON s.orders FROM PUBLIC");
+        reattach();
+        assertThat(granted()).isEmpty();
     }
 
     @Test
@@ -125,6 +133,26 @@ class EarlierIdentitiesTest {
 
         restore(published(10, "acme", "orders", "k"));
 
+        assertThat(readBy("v")).isEqualTo("orders");
+    }
+
+    @Test
+    void theFirstReleasesBackupKnowsOnlyTheColumnsOfKeys() {
+        long idOfOid10 = 6_125_363_024_377_860_827L;
+        List<ColumnDef> columns = List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("x", SqlType.INT4));
+        catalog = catalog.apply(
+                new CatalogChange.CreateTable(new TableDef(idOfOid10, "s", "orders", columns, List.of(0))));
+        run("CREATE MATERIALIZED VIEW v AS SELECT x FROM s.orders");
+        run("CREATE MATERIALIZED VIEW of_keys AS SELECT k FROM s.orders");
+        run("GRANT SELECT ON s.orders TO PUBLIC");
+
+        restore(published(10, "acme", "orders", "k", "x"));
+        assertThat(readBy("v")).isEqualTo("fails");
+        assertThat(readBy("of_keys")).isEqualTo("orders");
+        assertThat(granted()).containsExactly("orders");
+
+        reattach();
+        restore(published(10, "acme", "orders", "k", "x"));
         assertThat(readBy("v")).isEqualTo("orders");
     }
 
@@ -262,7 +290,7 @@ class EarlierIdentitiesTest {
 
     /** The table had the oid 10, which it keeps if it has only been out of the publication. */
     @ParameterizedTest
-    @CsvSource({"60, public, orders", "60, app, fails", "10, app, orders"})
+    @CsvSource({"60, public, fails", "60, app, fails", "10, app, orders"})
     void aTableThatWasAwayAtTheUpgradeGetsItsName(long oid, String schema, String read) {
         earlier(as(published(10, schema, "orders", "k"), "orders", 10, 1));
         run("CREATE MATERIALIZED VIEW v AS TABLE s.orders");
@@ -272,6 +300,9 @@ class EarlierIdentitiesTest {
 
         assertThat(catalog.table("s", "orders")).isPresent();
         assertThat(readBy("v")).isEqualTo(read);
+
+        reattach();
+        assertThat(readBy("v")).isEqualTo("orders");
     }
 
     /** As release 0.2.0 defined it, with the identity that it gave to an oid. */
@@ -290,6 +321,7 @@ class EarlierIdentitiesTest {
                                 0,
                                 false,
                                 Upstream.Heirs.NONE,
+                                null,
                                 null,
                                 null,
                                 null,
@@ -320,7 +352,10 @@ class EarlierIdentitiesTest {
     private void restore(Past past, Layout.Table... tables) {
         Layout layout = layoutOf(tables);
         TableNames naming = TableNames.of(catalog, SOURCE, layout);
-        follow(Schema.byCatalog(SOURCE, catalog.tablesOf("s"), naming, layout, past), layout);
+        follow(
+                Schema.byCatalog(SOURCE, catalog.tablesOf("s"), naming, layout, past)
+                        .restored(catalog.tablesOf("s")),
+                layout);
     }
 
     private static Layout layoutOf(Layout.Table... tables) {
@@ -335,6 +370,18 @@ class EarlierIdentitiesTest {
         List<CatalogChange.Replanned> views =
                 Replanner.replan(catalog.withTables("s", tables), "s", schema.lostAmong(followed), Schema::newId);
         catalog = catalog.apply(new CatalogChange.FollowTables(1, catalog.version(), tables, views));
+        switchViews();
+    }
+
+    private void reattach() {
+        run("ALTER SOURCE s REATTACH");
+        catalog = catalog.apply(new CatalogChange.CloseSwitches(catalog.replacements().switches().stream()
+                .map(drafts -> drafts.stream().map(ViewDef::id).toList())
+                .toList()));
+        switchViews();
+    }
+
+    private void switchViews() {
         catalog = catalog.apply(new CatalogChange.SwitchViews(
                 catalog.version(),
                 catalog.replacements().drafts().stream().collect(Collectors.toMap(ViewDef::id, _ -> Frontier.EMPTY))));

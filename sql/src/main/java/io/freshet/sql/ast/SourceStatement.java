@@ -27,6 +27,8 @@ public record SourceStatement(String name, Action action) implements Statement.U
 
     public record Resync() implements Action {}
 
+    public record Reattach() implements Action {}
+
     public record Drop(boolean ifExists, boolean cascade) implements Action {}
 
     public record Servers(String primary, List<String> standbys) {}

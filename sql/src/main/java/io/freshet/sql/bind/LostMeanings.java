@@ -31,7 +31,7 @@ final class LostMeanings {
 
     /** What the names in a view's query may have meant. */
     static List<List<Reference>> readings(ViewDef view) {
-        if (view.dialect() != null || view.id() == view.relation()) {
+        if (hasOneReading(view)) {
             return List.of(view.meanings());
         }
         List<List<Reference>> readings = List.of(List.of());
@@ -59,6 +59,23 @@ final class LostMeanings {
             throw unclear();
         }
         return alike.getFirst();
+    }
+
+    /** One of the meanings of a view that fails, and so loses the plan that could tell which columns it took from another view. */
+    static Reference withoutPlan(ViewDef view, Reference known) {
+        return hasOneReading(view)
+                        || choices(known, view.plan()).stream()
+                                .allMatch(choice -> namesOf(choice).equals(namesOf(known)))
+                ? known
+                : known.without(Set.of(known.relation()));
+    }
+
+    private static List<String> namesOf(Reference reference) {
+        return Lists.map(reference.columns(), Reference.Column::name);
+    }
+
+    private static boolean hasOneReading(ViewDef view) {
+        return view.dialect() != null || view.id() == view.relation();
     }
 
     private static SqlException unclear() {

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Plans views again after an upgrade, or after PostgreSQL has changed the tables under them. A view that can't be planned gets a definition
@@ -51,6 +52,7 @@ public final class Replanner {
     private final Map<Long, SqlException> lostOrders = new HashMap<>();
 
     private Set<Long> lost = Set.of();
+    private UnaryOperator<ViewDef> mend = UnaryOperator.identity();
 
     /**
      * @param trouble what is said of a view that can't be planned
@@ -111,6 +113,22 @@ public final class Replanner {
                 .toList();
     }
 
+    /** New definitions of the views that can't tell which of a source's tables they read, over those that have the names now. */
+    static List<ViewDef> reattach(Catalog catalog, String source, LongSupplier newIds) {
+        Predicate<Reference> isFound = written -> written.lost() != null
+                && written.schema().equals(source)
+                && References.tableOf(written, catalog).isPresent();
+        Replanner replanner = new Replanner(
+                catalog,
+                view -> view.failure() != null && view.meanings().stream().anyMatch(isFound),
+                FOR_POSTGRES,
+                _ -> {},
+                newIds);
+        replanner.mend = view -> view.withMeanings(
+                Lists.map(view.meanings(), written -> isFound.test(written) ? written.reattached() : written));
+        return Lists.map(replanner.changesTo(catalog.views()), CatalogChange.Replanned::view);
+    }
+
     /** New definitions of the views that use the whole rows of a view whose columns are about to change. */
     static List<ViewDef> readersOfWholeRows(Catalog catalog, ViewDef replacement, LongSupplier newIds) {
         ViewDef present = catalog.viewOfRelation(replacement.relation()).orElseThrow();
@@ -146,7 +164,7 @@ public final class Replanner {
                 throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "it would depend on itself");
             }
             try {
-                next.put(view.id(), needsPlanning(view) ? plan(view) : view);
+                next.put(view.id(), needsPlanning(view) ? plan(mend.apply(view)) : view);
             } finally {
                 planning.remove(view.id());
             }
@@ -181,7 +199,8 @@ public final class Replanner {
             return reason.equals(view.failure()) && view.isOfThisDialect()
                     ? view
                     : view.withMeanings(Lists.map(
-                                    KnownEnums.withLastNames(view), reference -> view.without(reference, lost)))
+                                    KnownEnums.withLastNames(view),
+                                    reference -> LostMeanings.withoutPlan(view, view.without(reference, lost))))
                             .failed(newIds.getAsLong(), reason);
         }
     }

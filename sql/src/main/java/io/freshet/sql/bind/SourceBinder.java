@@ -5,11 +5,16 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -40,6 +45,9 @@ final class SourceBinder {
             }
             throw new SqlException(SqlState.UNDEFINED_OBJECT, missing);
         }
+        if (statement.action() instanceof SourceStatement.Reattach) {
+            return reattach(statement);
+        }
         List<CatalogChange> changes = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         if (statement.action() instanceof SourceStatement.Drop drop) {
@@ -58,6 +66,34 @@ final class SourceBinder {
         }
         return new Bound.ManageSource(
                 statement, source.id(), Preconditions.before(changes, Set.of(), catalog), notices);
+    }
+
+    /** Gives the source's tables the views and grants of the earlier ones whose names they have. */
+    private Bound reattach(SourceStatement statement) {
+        List<CatalogChange> changes = new ArrayList<>();
+        List<String> notices = new ArrayList<>();
+        for (ViewDef view : Replanner.reattach(catalog, statement.name(), context.environment.newIds())) {
+            changes.add(new CatalogChange.ReplaceView(view));
+            notices.add(
+                    Objects.requireNonNullElse(view.failure(), "materialized view " + view.name() + " is reattached"));
+        }
+        for (TableDef table : catalog.tablesOf(statement.name())) {
+            Long earlier = table.upstream() == null ? null : table.upstream().namesake();
+            if (earlier == null || catalog.tableOfRelation(earlier).isPresent()) {
+                continue;
+            }
+            for (RoleDef role : catalog.roles().all()) {
+                List<Privilege> held = role.grants().get(earlier);
+                if (held != null) {
+                    changes.add(new CatalogChange.ChangeRole(
+                            new RoleChange.SetPrivileges(role.id(), List.of(catalog.relationOf(table)), held, true)));
+                    notices.add("role " + role.name() + " has its grants on " + table.qualifiedName() + " again");
+                }
+            }
+        }
+        return changes.isEmpty()
+                ? DefinitionBinder.skip(statement.tag(), "source \"" + statement.name() + "\" has nothing to reattach")
+                : new DefinitionBinder(context).define(statement.tag(), changes, notices);
     }
 
     private Bound create(SourceStatement statement, boolean ifNotExists) {

@@ -46,6 +46,9 @@ final class SourceParser {
         if (in.accept("resync")) {
             return new SourceStatement.Resync();
         }
+        if (in.accept("reattach")) {
+            return new SourceStatement.Reattach();
+        }
         boolean installed = !in.accept("remove");
         if (installed) {
             in.expect("install");
