@@ -78,9 +78,9 @@ class ZoneAbbreviationsTest {
         String query = """
                 SELECT extract(epoch FROM (t AT TIME ZONE w) - (t AT TIME ZONE INTERVAL '0'))::bigint
                   || ' ' || extract(epoch FROM date_trunc('day', t, w))::bigint
-                FROM (VALUES (timestamptz '%s', '%s')) given (t, w)""";
+                FROM (VALUES (timestamptz '%s', '%s')) given (t, w)""".formatted(time, word);
         try {
-            return column(postgres, query.formatted(time, word)).getFirst();
+            return column(postgres, query).getFirst();
         } catch (SQLException e) {
             return e.getSQLState();
         }

@@ -161,7 +161,7 @@ final class CommonTable {
         Selection unsettled = queries.bind(first, inner);
         Selection base = named(unsettled);
         List<SqlType> types = Lists.map(base.values(), ExplicitCollations::typeOf);
-        Rel scan = scanSelf(base, types);
+        scanSelf(base, types);
         Selection step = queries.bind(union.operands().getLast(), inner);
         if (selfReferences == 0) {
             return named(queries.combine(
@@ -174,7 +174,7 @@ final class CommonTable {
         if (!overall.equals(types)) {
             types = overall;
             base = base.withValues(queries.cast(base.values(), types));
-            scan = scanSelf(base, types);
+            scanSelf(base, types);
             step = queries.bind(union.operands().getLast(), inner);
         }
         if (!queries.widen(union, types, step).equals(types)) {
@@ -208,11 +208,10 @@ final class CommonTable {
         return new SqlException(SqlState.INVALID_RECURSION, "recursive query \"" + definition.name() + "\" " + problem);
     }
 
-    private Rel scanSelf(Selection base, List<SqlType> types) {
+    private void scanSelf(Selection base, List<SqlType> types) {
         Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
         self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
         selfReferences = 0;
-        return scan;
     }
 
     /** PostgreSQL has one default collation, so the terms of a recursive query can't differ in that. */
