@@ -8,11 +8,15 @@
 
 **Cause.** Only built-in sources get fresh positions. Those of PostgreSQL are its own, and a view of constants has none.
 
-**Fix.** A new history refuses the empty frontier, which mends the first.
+**First fix.** A new history refused the empty frontier. That mended only the first case, and a subscriber of a view of constants started over at each reconnection.
+In the second, two definitions publish the same text, so no rule over that text can tell who may resume.
 
-**Test.** `BackupTest` asks for it, and was not seen failing. The script showed that view resumed before the fix, and no longer does.
+**Fix.** In a restored cluster, a frontier with no built-in source has one more entry, `freshet:` and the history's base. Gateways add it to what they show, and check and remove it
+in `AFTER` (`History`), so nothing stored changes. The original refuses such a frontier, a copy refuses one without it, and two copies refuse each other's. `freshet.min_frontier` ignores the entry,
+since an LSN means the same in every copy.
 
-**Cost.** In a restored cluster, a subscriber of a view of constants starts over at each reconnection.
+**Test.** `HistoryTest` tries every pair of three copies. The script gets `72000` for both views.
 
-**Open.** In the other two, the same request can come from a client that must be resumed and from one that must not: two definitions publish the same text. No fix is possible while a frontier is a source's name and its LSN,
-which users rely on for `freshet.min_frontier`. To refuse every such `AFTER` in a restored cluster would end resuming there for good. To forget a dropped view's frontiers would turn the third case's refusal into a wrong sum.
+**Cost.** Subscribers of such views in a cluster that was restored by an earlier release start over once.
+
+**Open.** The third case. To forget a dropped view's frontiers would turn its refusal into a wrong sum.

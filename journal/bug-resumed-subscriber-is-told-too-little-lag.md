@@ -4,6 +4,9 @@
 
 **Cause:** that gateway had no moment of the view to measure from, and gave the time since the subscription began.
 
-**Fix:** it says that the lag is unknown, and gives the reason. A frontier holds no time, and only the stores know a view's moment.
+**First fix:** it said that the lag was unknown. After every node was killed, that is all that subscribers 17 s behind were told.
 
-**Test:** `SmallGatewayTest`. **Cost:** such a notice has no figure, and the event's `lag_ms` is null.
+**Fix:** a frontier holds no time, but the controller's log of moments does. The gateway asks it for the last moment that had the `AFTER` frontier, and gives that age or the wait,
+whichever is longer, as "at least". It is said of the subscription, since the view itself may be further on. The stores know the view's own moment, but they are what is away.
+
+**Test:** `SmallGatewayTest` bounds the figure from both sides, with and without `AFTER`.

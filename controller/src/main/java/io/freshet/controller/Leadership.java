@@ -20,6 +20,7 @@ import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.core.Check;
+import io.freshet.core.Frontier;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
@@ -193,6 +194,8 @@ final class Leadership {
                 reply.accept(new ControllerCalls.Load(groups().stream()
                         .flatMap(each -> each.members().stream().map(Group.Member::load))
                         .toList()));
+            case ControllerCalls.FindMoment(Frontier frontier) ->
+                reply.accept(new ControllerCalls.FoundMoment(state.moments().lastAt(frontier)));
             case ControllerCalls.TakeMoment _ ->
                 finder.takeFresh(moment -> {
                     schedules.markAwaited(moment);

@@ -22,6 +22,9 @@ public record Frontier(List<String> sources, long[] positions) {
     /** Time is one more source, for the views that use {@code now()}. Its position is microseconds since 1970. */
     public static final String TIME = "time";
 
+    /** An entry that only clients see, which names a restored cluster's history. */
+    public static final String HISTORY = "freshet";
+
     public Frontier {
         sources = List.copyOf(sources);
         if (sources.size() != positions.length) {
@@ -110,7 +113,11 @@ public record Frontier(List<String> sources, long[] positions) {
 
     /** The entries of the sources that take commits. */
     public Frontier withoutTime() {
-        return restrict(sources.stream().filter(source -> !source.equals(TIME)).toList());
+        return without(TIME);
+    }
+
+    public Frontier without(String name) {
+        return restrict(sources.stream().filter(source -> !source.equals(name)).toList());
     }
 
     /** The later position of each source that either frontier has. */

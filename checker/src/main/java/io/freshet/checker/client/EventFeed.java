@@ -51,7 +51,7 @@ final class EventFeed implements Feed {
                     meter.toldWhy(
                             Meter.Route.HTTP_EVENT, data.path("waiting_for").asText());
                     JsonNode lag = data.path("lag_ms");
-                    OptionalLong millis = lag.isNull() ? OptionalLong.empty() : OptionalLong.of(lag.asLong());
+                    OptionalLong millis = data.has("at_least") ? OptionalLong.empty() : OptionalLong.of(lag.asLong());
                     lags.add(new Lag(millis, listeningSince, System.nanoTime()));
                 }
                 case "error" -> throw Http.error(data);

@@ -17,7 +17,7 @@ interface Feed extends AutoCloseable {
     /**
      * A notice of lag, and the monotonic times between which it was sent.
      *
-     * @param millis empty if the gateway says that it can't know
+     * @param millis empty if the gateway gives only a lower bound
      */
     record Lag(OptionalLong millis, long notBefore, long notAfter) {}
 

@@ -23,8 +23,7 @@ import org.postgresql.copy.CopyOut;
 
 /** A subscription's lines, from COPY or from a cursor. */
 final class SqlFeed implements Feed {
-    private static final Pattern NOTICE =
-            Pattern.compile("(?:(\\d+) ms behind|behind by an unknown time)(.*)", Pattern.DOTALL);
+    private static final Pattern NOTICE = Pattern.compile("is (?:(\\d+)|at least \\d+) ms behind(.*)", Pattern.DOTALL);
 
     private interface Lines {
         /** The next line. Notices of lag that came before it are added to the list. */

@@ -106,7 +106,9 @@ public final class Subscriber extends Client implements Meter.Waiter {
                 if (isServed
                         && update.lags().stream().anyMatch(lag -> lag.millis().isEmpty())) {
                     context.verdict()
-                            .broken(Promise.TRUE_LAG, label() + " has a frontier, and is told that its lag is unknown");
+                            .broken(
+                                    Promise.TRUE_LAG,
+                                    label() + " has a frontier, and is told only a lower bound of its lag");
                 } else if (isServed && style == Style.PROBE) {
                     passOnLags(update);
                 }

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -206,6 +207,15 @@ public final class ControllerClient {
     /** What a view cost when {@link #load} was last answered, or null if it had no run. */
     public @Nullable ViewLoad lastLoad(long view) {
         return viewLoads.get(view);
+    }
+
+    /** Gives the last moment that had this frontier, if the controller still keeps one. It fails with 57P03 if cut off. */
+    public CompletableFuture<Optional<Moment>> momentAt(Frontier frontier) {
+        return call(
+                new ControllerCalls.FindMoment(frontier),
+                READ_TIMEOUT,
+                (reply, result) ->
+                        result.complete(Optional.ofNullable(((ControllerCalls.FoundMoment) reply).moment())));
     }
 
     /** How long ago the moment was taken. */

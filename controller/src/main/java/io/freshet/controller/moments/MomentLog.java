@@ -137,6 +137,17 @@ public final class MomentLog {
                 .orElse(null);
     }
 
+    /** The last kept entry that has exactly these positions, among others, or null. */
+    public @Nullable Moment lastAt(Frontier frontier) {
+        for (Moment entry : entries.reversed()) {
+            if (frontier.covers(entry.frontier())
+                    && entry.frontier().restrict(frontier.sources()).equals(frontier)) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
     /** Whether the log still holds every entry after {@code seq}. */
     public boolean keepsAfter(long seq) {
         return entries.isEmpty() || entries.getFirst().seq() <= seq + 1;

@@ -3,6 +3,7 @@ package io.freshet.controller.protocol;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.load.RunLoad;
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.codec.Tag;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's questions to the controller's leader. Each is safe to ask twice. */
 public final class ControllerCalls {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 2, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 3, Request.class, Reply.class);
 
     private ControllerCalls() {}
 
@@ -47,7 +48,15 @@ public final class ControllerCalls {
     @Tag(6)
     public record GetLoad() implements Request {}
 
+    /** Asks for the last logged moment at which the frontier's sources stood at its positions. */
+    @Tag(7)
+    public record FindMoment(Frontier frontier) implements Request {}
+
     public sealed interface Reply {}
+
+    /** The moment, or null if the log has none. */
+    @Tag(9)
+    public record FoundMoment(@Nullable Moment moment) implements Reply {}
 
     /** Every run, with the oldest groups first. */
     @Tag(1)

@@ -326,20 +326,35 @@ class SmallGatewayTest {
     }
 
     @Test
-    void aSubscriberIsToldNoLagThatItsGatewayCannotKnow() throws Exception {
+    void aGatewayWithoutTheViewGivesATrueLowerBoundOfTheLag() throws Exception {
         List<String> stores = cluster.config().names(Role.STORE);
+        long start = System.nanoTime();
+        String after;
         try (Client admin = connect(1)) {
             admin.run(
                     "CREATE TABLE a.quiet (id int PRIMARY KEY)",
                     "CREATE MATERIALIZED VIEW quiet AS TABLE a.quiet",
                     "TABLE quiet");
+            after = admin.value("SHOW freshet.frontier");
+            admin.run("INSERT INTO a.quiet VALUES (1)");
         }
         stores.forEach(cluster::pause);
-        try (Stream<String> lines = Site.of(cluster.gateway(2)).lines("/views/quiet/changes")) {
-            assertThat(lines.filter(line -> line.contains("lag_ms")).findFirst().orElseThrow())
-                    .contains("\"lag_ms\":null");
+        try {
+            long subscribed = System.nanoTime();
+            assertThat(leastLag("/views/quiet/changes")).isBetween(2000L, (System.nanoTime() - subscribed) / 1_000_000);
+            assertThat(leastLag("/views/quiet/changes?freshet.after=" + after))
+                    .isBetween(3500L, (System.nanoTime() - start) / 1_000_000);
         } finally {
             stores.forEach(cluster::resume);
+        }
+    }
+
+    private static long leastLag(String path) throws Exception {
+        try (Stream<String> lines = Site.of(cluster.gateway(2)).lines(path)) {
+            String event =
+                    lines.filter(line -> line.contains("lag_ms")).findFirst().orElseThrow();
+            assertThat(event).contains("\"at_least\":true");
+            return Long.parseLong(event.replaceFirst(".*\"lag_ms\":(\\d+).*", "$1"));
         }
     }
 }

@@ -23,7 +23,6 @@ import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceWriter;
@@ -57,7 +56,7 @@ public final class Cluster {
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
-    private final long historyBase;
+    private final History history;
     private final long startedAt;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
@@ -82,7 +81,7 @@ public final class Cluster {
         this.followed = new FollowedTables(controller.catalog());
         this.meters = meters;
         this.throttle = throttle;
-        this.historyBase = env.config().get(ClusterSetting.HISTORY_BASE);
+        this.history = History.of(env.config());
         this.maxConnections = ConnectionLimit.of(env.config()).served();
     }
 
@@ -135,29 +134,16 @@ public final class Cluster {
     /**
      * The frontier that a session's reads must reflect.
      *
-     * @throws SqlException 72000 if it is from before the sources were restored. Every later position is higher, so it
-     *     would seem to be reflected when its commits may be gone.
+     * @throws SqlException 72000 if it is from before the sources were restored
      */
     public Frontier minFrontier(Settings settings) {
         Frontier frontier = settings.minFrontier();
-        for (String source : frontier.sources()) {
-            long position = frontier.position(source);
-            if (position > 0 && position < historyBase && env.config().sources().contains(source)) {
-                throw new SqlException(
-                        SqlState.SNAPSHOT_TOO_OLD,
-                        "freshet.min_frontier is from before source \"" + source + "\" was restored from a backup");
-            }
-        }
+        history.checkReachable(frontier);
         return frontier;
     }
 
-    /** Refuses the frontier of a view of constants in a new history. The old one had it too, maybe for other rows. */
-    public void checkResumable(@Nullable Frontier after) {
-        if (historyBase > 0 && Frontier.EMPTY.equals(after)) {
-            throw new SqlException(
-                    SqlState.SNAPSHOT_TOO_OLD,
-                    "cannot resume after an empty frontier: it may be from before the cluster was restored");
-        }
+    public History history() {
+        return history;
     }
 
     /** Passes on rows that were read, unless they are those of a time to come, which is 55000. */

@@ -2,14 +2,15 @@ package io.freshet.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.gateway.rows.JsonRows;
+import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.subscribe.UpdateFormat;
 import io.freshet.mirror.Update;
-import io.freshet.plan.ViewDef;
 import org.jspecify.annotations.Nullable;
 
 /** A view's updates as server-sent events, one for each frontier. */
@@ -19,14 +20,16 @@ final class Events implements UpdateFormat {
     /** The id of the frontier of a view that reads no source. An empty id would tell a client to resume from nowhere. */
     private static final String EMPTY_FRONTIER = "-";
 
+    private final Feed feed;
     private final JsonRows rows;
     private boolean cutShort;
 
     /** The first piece of the present streamed update that has a row, or -1. Such an update is encoded for one reader, in order. */
     private int firstFilled;
 
-    Events(ViewDef view) {
-        this.rows = new JsonRows(view.columns());
+    Events(Feed feed) {
+        this.feed = feed;
+        this.rows = new JsonRows(feed.view().columns());
     }
 
     /** The frontier that an event's id stands for, or null for no id. */
@@ -46,7 +49,7 @@ final class Events implements UpdateFormat {
     @Override
     public byte[] encode(Update update, int piece) {
         StringBuilder text = new StringBuilder();
-        Frontier frontier = update.moment().frontier();
+        Frontier frontier = feed.frontierOf(update);
         if (piece == 0) {
             Json.openArray(
                     "changes",
@@ -88,12 +91,8 @@ final class Events implements UpdateFormat {
     }
 
     static byte[] lag(Lag lag) {
-        return named(
-                "lag",
-                Json.object()
-                        .put("lag_ms", lag.millis())
-                        .put("waiting_for", lag.waitingFor())
-                        .toString());
+        ObjectNode data = Json.object().put("lag_ms", lag.millis()).put("waiting_for", lag.waitingFor());
+        return named("lag", (lag.isLowerBound() ? data.put("at_least", true) : data).toString());
     }
 
     static byte[] error(HttpFailure failure) {

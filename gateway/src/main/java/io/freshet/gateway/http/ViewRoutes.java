@@ -81,7 +81,7 @@ final class ViewRoutes {
 
     private StringBuilder describe(Contents contents, User user) {
         Moment moment = contents.rows.moment();
-        StringBuilder text = Json.open(moment.frontier(), new StringBuilder());
+        StringBuilder text = Json.open(cluster.history().shown(moment.frontier()), new StringBuilder());
         text.append(",\"lag_ms\":").append(cluster.controller().lagMillis(moment));
         Lag.ifStalled(cluster, user, contents.view, moment)
                 .ifPresent(lag -> JsonText.appendString(lag.waitingFor(), text.append(",\"waiting_for\":")));
@@ -97,7 +97,7 @@ final class ViewRoutes {
                                     SubscriptionRequest subscription = new SubscriptionRequest(
                                             request.view(),
                                             request.filter(),
-                                            request.after(),
+                                            cluster.history().resumed(request.after()),
                                             cluster.minFrontier(request.settings()),
                                             request.settings().progressInterval());
                                     CompletableFuture<Feed> opened = feeds.open(job, user, login, subscription, lag -> {
@@ -114,7 +114,7 @@ final class ViewRoutes {
     private static CompletableFuture<Done> stream(Job job, Exchange exchange, Feed feed) {
         Output body = exchange.begin(Events.CONTENT_TYPE);
         exchange.flushHeaders();
-        Events events = new Events(feed.view());
+        Events events = new Events(feed);
         return FeedWriter.stream(job, feed, events, body).exceptionallyCompose(failure -> {
             if (events.isCutShort()) {
                 return exchange.fail(HttpFailure.of(failure));

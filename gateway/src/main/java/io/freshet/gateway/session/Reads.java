@@ -95,7 +95,11 @@ final class Reads {
                     Moment moment = answer.moment();
                     if (moment != null) {
                         session.settings.record(
-                                Setting.FRONTIER, moment.frontier().toString());
+                                Setting.FRONTIER,
+                                session.cluster
+                                        .history()
+                                        .shown(moment.frontier())
+                                        .toString());
                         session.settings.record(
                                 Setting.LAG_MS,
                                 Long.toString(session.cluster.controller().lagMillis(moment)));
@@ -184,7 +188,7 @@ final class Reads {
         return job.evaluate(() -> new SubscriptionRequest(
                         statement.view(),
                         Constants.fixViewFilter(statement.filter(), bindings),
-                        after(statement.after(), bindings),
+                        session.cluster.history().resumed(after(statement.after(), bindings)),
                         atLeast,
                         progress))
                 .thenCompose(request -> namingRows(

@@ -232,7 +232,7 @@ public final class Settings implements AutoCloseable {
         idleInTransactionMillis = Values.millis(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
         zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
-        minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER));
+        minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER)).without(Frontier.HISTORY);
     }
 
     /** A name with a dot is an application's own, unless it could be a misspelling of one of Freshet's. */
@@ -250,7 +250,7 @@ public final class Settings implements AutoCloseable {
 
     /** A read would ignore a misspelt source, and so not wait for the write that the client means. */
     private void requireSources(Frontier frontier) {
-        for (String source : frontier.withoutTime().sources()) {
+        for (String source : frontier.withoutTime().without(Frontier.HISTORY).sources()) {
             if (!isSource.test(source)) {
                 throw new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,

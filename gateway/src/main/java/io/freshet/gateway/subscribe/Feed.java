@@ -1,5 +1,6 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.async.Done;
@@ -61,6 +62,11 @@ public final class Feed implements AutoCloseable {
     private @Nullable Runnable reader;
     private @Nullable Update first;
     private @Nullable Moment delivered;
+
+    /** The frontier that the client resumes from, until the controller has been asked for its moment. */
+    private @Nullable Frontier undated;
+
+    private volatile @Nullable Moment resumedFrom;
     private @Nullable SharedClaim held;
     private @Nullable SqlException failure;
 
@@ -77,6 +83,7 @@ public final class Feed implements AutoCloseable {
         this.user = user;
         this.permission = permission;
         this.view = request.view();
+        this.undated = request.after();
         this.onLag = onLag;
         this.onReady = onReady;
         this.onClose = onClose;
@@ -92,6 +99,11 @@ public final class Feed implements AutoCloseable {
 
     public ViewDef view() {
         return view;
+    }
+
+    /** The update's frontier as the client gets it. Any thread may ask. */
+    public Frontier frontierOf(Update update) {
+        return cluster.history().shown(update.moment().frontier());
     }
 
     /**
@@ -221,17 +233,32 @@ public final class Feed implements AutoCloseable {
         if (keepsSilent(now) || now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {
             return;
         }
-        long waited = TimeUnit.NANOSECONDS.toMillis(now - openedAt);
         // A subscription stands nowhere while it moves to its view's next definition or shard.
         Moment latest = Optional.ofNullable(subscription.latest()).orElse(delivered);
-        Optional<Lag> lag = latest != null
-                ? Lag.ifStalled(cluster, user, view, latest)
-                : Lag.of(cluster, user, view, null, null).filter(_ -> waited > Cluster.STALLED_MILLIS);
+        Optional<Lag> lag = latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
         if (lag.isPresent()) {
             noticedAt = now;
             spokeAt = now;
             onLag.accept(lag.get());
         }
+    }
+
+    /** With no moment of the view here, the client's rows are at least as old as its wait, and as the frontier that it came with. */
+    private Optional<Lag> leastLag(long now) {
+        if (undated != null && cluster.controller().isConnected()) {
+            var _ = cluster.controller().momentAt(undated).thenAccept(found -> resumedFrom = found.orElse(null));
+            undated = null;
+        }
+        long waited = TimeUnit.NANOSECONDS.toMillis(now - openedAt);
+        Moment had = resumedFrom;
+        return waited > Cluster.STALLED_MILLIS
+                ? Lag.of(
+                        cluster,
+                        user,
+                        view,
+                        null,
+                        Math.max(waited, had == null ? 0 : cluster.controller().lagMillis(had)))
+                : Optional.empty();
     }
 
     /**

@@ -56,7 +56,7 @@ public final class FeedRows implements RowSource {
 
             @Override
             public byte[] encode(Update update, int piece) {
-                RowBatch lines = lines(update, piece, width);
+                RowBatch lines = lines(feed, update, piece);
                 ByteBuf out = Unpooled.buffer(2 * lines.byteSize() + 3 * width);
                 RowReader line = new RowReader();
                 for (RowBatch.Cursor entry = lines.cursor(); entry.next(); ) {
@@ -67,8 +67,9 @@ public final class FeedRows implements RowSource {
         };
     }
 
-    private static RowBatch lines(Update update, int piece, int width) {
-        byte[] frontier = update.moment().frontier().toString().getBytes(UTF_8);
+    private static RowBatch lines(Feed feed, Update update, int piece) {
+        int width = feed.view().columns().size();
+        byte[] frontier = feed.frontierOf(update).toString().getBytes(UTF_8);
         RowBatch.Builder lines = RowBatch.builder();
         RowBuilder line = new RowBuilder();
         if (piece < update.changes().size()) {
@@ -95,9 +96,7 @@ public final class FeedRows implements RowSource {
         }
         Update current = update;
         int index = piece;
-        RowBatch rows = current == null
-                ? null
-                : next.poll(() -> lines(current, index, feed.view().columns().size()));
+        RowBatch rows = current == null ? null : next.poll(() -> lines(feed, current, index));
         piece += rows == null ? 0 : 1;
         return rows;
     }

@@ -57,7 +57,6 @@ public final class Feeds {
      */
     public CompletableFuture<Feed> open(
             Job job, User user, Consumer<Catalog> login, SubscriptionRequest request, Consumer<Lag> onLag) {
-        cluster.checkResumable(request.after());
         Consumer<Catalog> permission = catalog -> {
             user.check(catalog, Privilege.SELECT, request.view().relation());
             login.accept(catalog);

@@ -10,24 +10,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a stalled view is behind, and why.
  *
- * @param millis null if this gateway has no moment of the view to measure from
+ * @param isLowerBound whether the gateway has no moment of the view, and knows only that the subscriber is this far behind
  */
-public record Lag(String view, @Nullable Long millis, String waitingFor) {
+public record Lag(String view, long millis, boolean isLowerBound, String waitingFor) {
     /** The lag of a view that stands at this moment, if it is stalled. */
     public static Optional<Lag> ifStalled(Cluster cluster, User user, ViewDef view, Moment published) {
         long millis = cluster.controller().lagMillis(published);
         return millis > Cluster.STALLED_MILLIS ? of(cluster, user, view, published, millis) : Optional.empty();
     }
 
-    static Optional<Lag> of(
-            Cluster cluster, User user, ViewDef view, @Nullable Moment published, @Nullable Long millis) {
+    static Optional<Lag> of(Cluster cluster, User user, ViewDef view, @Nullable Moment published, long millis) {
         return Optional.ofNullable(
                         cluster.waitingFor(cluster.catalog().successor(view).orElse(view), published))
-                .map(reason -> new Lag(view.name(), millis, user.sees(cluster.catalog(), reason)));
+                .map(reason -> new Lag(view.name(), millis, published == null, user.sees(cluster.catalog(), reason)));
     }
 
     public String message() {
-        return "view \"" + view + "\" is " + (millis == null ? "behind by an unknown time" : millis + " ms behind")
-                + ", waiting for: " + waitingFor;
+        String form = isLowerBound
+                ? "this subscription to view \"%s\" is at least %s ms behind, waiting for: %s"
+                : "view \"%s\" is %s ms behind, waiting for: %s";
+        return form.formatted(view, millis, waitingFor);
     }
 }

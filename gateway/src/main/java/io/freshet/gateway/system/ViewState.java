@@ -78,7 +78,9 @@ public record ViewState(
         boolean failing = published != null && status != null && status.failing();
         return new ViewState(
                 view,
-                published == null ? null : published.frontier().toString(),
+                published == null
+                        ? null
+                        : cluster.history().shown(published.frontier()).toString(),
                 published == null ? null : cluster.controller().lagMillis(published),
                 stall == null && failing ? FAILING : stall,
                 failing,

@@ -1,0 +1,62 @@
+package io.freshet.gateway.cluster;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a cluster that was restored as a new history from its original, in the frontiers that clients see. A built-in source's
+ * positions do that by starting in a fresh range. A frontier with no such source gets an entry that names the history.
+ *
+ * @param base where the built-in sources' positions start, or 0 if the cluster was never restored
+ */
+public record History(long base, List<String> builtInSources) {
+    public static History of(ClusterConfig config) {
+        return new History(config.get(ClusterSetting.HISTORY_BASE), config.sources());
+    }
+
+    /** The frontier as clients get it. */
+    public Frontier shown(Frontier frontier) {
+        return base == 0 || builtInSources.stream().anyMatch(frontier::has)
+                ? frontier
+                : frontier.join(Frontier.of(Frontier.HISTORY, base));
+    }
+
+    /**
+     * The frontier that a client's stands for.
+     *
+     * @throws SqlException 72000 if another history showed it
+     */
+    public @Nullable Frontier resumed(@Nullable Frontier after) {
+        if (after == null) {
+            return null;
+        }
+        Frontier positions = after.without(Frontier.HISTORY);
+        if (!shown(positions).equals(after)) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "cannot resume after \"" + after
+                            + "\": it is from before the cluster was restored, or from another copy of it");
+        }
+        return positions;
+    }
+
+    /**
+     * Refuses a {@code freshet.min_frontier} from before the restore, with 72000. Every later position is higher, so it would seem to be
+     * reflected when its commits may be gone.
+     */
+    void checkReachable(Frontier frontier) {
+        for (String source : frontier.sources()) {
+            long position = frontier.position(source);
+            if (position > 0 && position < base && builtInSources.contains(source)) {
+                throw new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "freshet.min_frontier is from before source \"" + source + "\" was restored from a backup");
+            }
+        }
+    }
+}
