@@ -5,6 +5,11 @@ An enum with no labels gives that from the start. Release 0.2.0 answers both.
 
 **Cause**, by reading. The OID resolves to the first source's enum. `DeclaredEnums.latest` finds no heir of it, and throws before `Preparer.current` reaches its fallback.
 
-**Fix.** None was tried: it was found too late to run all the checks again. Using that fallback when `latest` throws looks enough. `48ddd869` stays, since it ends wrong answers and this is a refusal.
+**The same cause gave a wrong answer.** If the two sources' enums differ, a parameter that met no column took the first source's labels and their order.
 
-**Test.** `bugs/promise/declared-enum-fails-after-another-source-is-dropped.py`, which is expected to fail.
+**Fix.** An OID says only a schema and a name, so that is all that Parse keeps of it. `EnumParameters` binds the statement with each different enum of that name.
+One reading means that a column has decided, or that the enums are alike. Several give `0A000`. A statement that was prepared before its OID became ambiguous, or before its enum was renamed, keeps to the enum that it had.
+
+Choosing by the sources that a statement reads was rejected: a join of both would be refused even where the parameter meets a column.
+
+**Test.** `EnumParametersTest`, and `bugs/promise/declared-enum-fails-after-another-source-is-dropped.py`.

@@ -2,9 +2,9 @@ package io.freshet.gateway.session;
 
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
-import io.freshet.gateway.statement.Shape;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.plan.Catalog;
+import io.freshet.sql.bind.EnumParameters;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
@@ -46,19 +46,12 @@ final class DeclaredEnums {
         }
         return declared.stream()
                 .map(type -> type.scalar().detail() instanceof TypeDetail.Enumeration old
+                                && !EnumParameters.isByName(type)
                         ? type.withDetail(found.computeIfAbsent(
                                         new Version(type.scalar(), old.ids()), _ -> find(type.scalar(), old, catalog))
                                 .detail())
                         : type)
                 .toList();
-    }
-
-    /** Whether each enum among these types is, just as it was declared, that of some column. */
-    static boolean areInUse(List<SqlType> declared, Catalog catalog) {
-        return declared.stream()
-                .filter(Shape::isEnum)
-                .allMatch(type ->
-                        Stream.concat(ofTables(catalog), ofViews(catalog)).anyMatch(type.scalar()::equals));
     }
 
     private SqlType find(SqlType type, TypeDetail.Enumeration old, Catalog catalog) {

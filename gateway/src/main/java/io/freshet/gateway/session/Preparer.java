@@ -12,9 +12,11 @@ import io.freshet.gateway.statement.Shape;
 import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
+import io.freshet.sql.bind.EnumParameters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Prepares statements, for the Parse message and for PREPARE, and works out what an EXECUTE stands for. */
 final class Preparer {
@@ -99,21 +101,30 @@ final class Preparer {
             return CompletableFuture.completedFuture(prepared);
         }
         Catalog catalog = session.transactions.current().catalog();
-        List<SqlType> latest = session.prepared.enums.latest(prepared.declared(), catalog);
-        if (latest.equals(prepared.declared())) {
-            return relabel(job, prepared, statement);
-        }
-        return session.server
-                .statements()
-                .declare(job, statement, latest)
-                .thenCompose(again -> relabel(job, prepared, again))
-                .exceptionallyCompose(failure -> {
-                    job.checkpoint();
-                    // An OID also stands for another source's enum of that name, which may not have changed.
-                    return DeclaredEnums.areInUse(prepared.declared(), catalog)
-                            ? relabel(job, prepared, statement)
-                            : CompletableFuture.failedFuture(failure);
-                });
+        return redeclare(job, prepared, statement, prepared.declared(), catalog).exceptionallyCompose(failure -> {
+            job.checkpoint();
+            // An OID has come to stand for several enums, or for none. It keeps to the one that it was prepared with.
+            List<SqlType> meant = IntStream.range(0, prepared.declared().size())
+                    .mapToObj(i -> (EnumParameters.isByName(prepared.declared().get(i))
+                                    ? prepared.shape().parameters()
+                                    : prepared.declared())
+                            .get(i))
+                    .toList();
+            return meant.equals(prepared.declared())
+                    ? CompletableFuture.failedFuture(failure)
+                    : redeclare(job, prepared, statement, meant, catalog);
+        });
+    }
+
+    private CompletableFuture<PreparedStatement> redeclare(
+            Job job, PreparedStatement prepared, CachedStatement statement, List<SqlType> types, Catalog catalog) {
+        List<SqlType> latest = session.prepared.enums.latest(types, catalog);
+        return latest.equals(prepared.declared())
+                ? relabel(job, prepared, statement)
+                : session.server
+                        .statements()
+                        .declare(job, statement, latest)
+                        .thenCompose(again -> relabel(job, prepared, again));
     }
 
     private CompletableFuture<PreparedStatement> relabel(

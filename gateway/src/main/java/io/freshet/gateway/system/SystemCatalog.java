@@ -5,6 +5,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.query.SystemRows;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.ast.Expression;
+import io.freshet.sql.bind.EnumParameters;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,10 @@ public final class SystemCatalog implements SystemObjects {
 
     /** For a client that declares a parameter's type as it was told it. */
     public static Optional<SqlType> enumWithOid(Caller caller, int oid) {
-        return Types.all(caller).stream().filter(type -> type.oid() == oid).findFirst();
+        return Types.all(caller).stream()
+                .filter(type -> type.oid() == oid)
+                .findFirst()
+                .map(EnumParameters::byName);
     }
 
     /** Each read starts from the newest catalog, so it shows what another gateway has just made. */

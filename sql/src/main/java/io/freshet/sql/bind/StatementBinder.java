@@ -38,12 +38,15 @@ public final class StatementBinder {
         if (!(parsed.statement() instanceof Statement.Unbound statement)) {
             throw new IllegalArgumentException("a command needs no binding");
         }
-        return Context.bind(
-                environment,
+        return EnumParameters.bind(
                 declared,
-                parsed.parameters(),
-                context -> context.prepared(
-                        new StatementBinder(context).bind(statement), FirstRow.computed(statement, context)));
+                environment,
+                types -> Context.bind(
+                        environment,
+                        types,
+                        parsed.parameters(),
+                        context -> context.prepared(
+                                new StatementBinder(context).bind(statement), FirstRow.computed(statement, context))));
     }
 
     public static SqlType type(TypeName name, Catalog catalog) {
