@@ -24,6 +24,8 @@ The script's other view, with an unused `WINDOW`, was listed as failing too, but
 Trying types in turn was rejected: a wrong one changes `pg_typeof`, or the arithmetic around a `COALESCE`, and the plan wouldn't show it.
 Two tests in `RenewalTest` failed before, and `aSubqueryThatMayCountMayNot` holds the limits. A view that fails is now bound twice.
 
-**What remains.** Where only the second rule applies, as for `(SELECT ...) LIKE NULL`, a view whose plan differs for another reason still fails with `55000` until it is replaced. So does one in which `NULL` has no type that fits.
-The open script `upgrade-fails-a-view-with-a-subquery-deep-beside-a-null` shows two such forms: `coalesce((SELECT ...) + NULL, 1) = id` and `((SELECT ...) + NULL) IS NULL`. No third fix was tried.
+**What remains.** Where only the second rule applies, as for `(SELECT ...) LIKE NULL`, a view whose plan differs for another reason still fails with `55000` until it is replaced.
+
+**Later.** `coalesce((SELECT ...) + NULL, 1) = id` and `((SELECT ...) + NULL) IS NULL` still failed, since `NULL + NULL` has no type (`upgrade-fails-a-view-with-a-subquery-deep-beside-a-null`).
+Numbers, times and intervals are now tried in turn after all, but only under the second rule. A wrong type that mattered would give another plan than the stored one.
 `BETWEEN NULL AND NULL` in a `LEFT JOIN`'s `ON` was reported to fail too, but 14 views of that form all kept their rows. One is the script's control.

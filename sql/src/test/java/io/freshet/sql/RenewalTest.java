@@ -157,6 +157,9 @@ class RenewalTest {
     @ValueSource(
             strings = {
                 "SELECT id FROM s.t WHERE id = 1 OR (SELECT max(x) FROM s.old) BETWEEN NULL AND NULL",
+                "SELECT id FROM s.t WHERE coalesce((SELECT max(x) FROM s.old) + NULL, 1) = id",
+                "SELECT id FROM s.t WHERE coalesce((SELECT avg(x) FROM s.old) * NULL, 1) = id",
+                "SELECT id FROM s.t WHERE ((SELECT max(x) FROM s.old) + NULL) IS NULL",
                 "SELECT id FROM s.t WHERE id = 1 OR (SELECT max(x)::text FROM s.old) LIKE NULL",
                 "SELECT id FROM s.t WHERE id = 1 OR (SELECT max(x) FROM s.old) > nullif(1, 1)",
                 "SELECT id FROM s.t WHERE id = 1 OR c = repeat(NULL, (SELECT max(x) FROM s.old))",

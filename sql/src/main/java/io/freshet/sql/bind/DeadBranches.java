@@ -4,7 +4,9 @@ import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Subquery;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a stored view's query that can't be bound any more. A plan leaves out the subquery of {@code true OR EXISTS (...)}
@@ -30,15 +34,26 @@ final class DeadBranches {
     /** The errors of the parts whose stand-ins may change the plan, which must then be the stored one. */
     private final List<SqlException> doubtful = new ArrayList<>();
 
-    private boolean guesses;
+    private @Nullable SqlType guessed;
 
     DeadBranches(Context context) {
         this.context = context;
     }
 
-    /** From here on any subquery that can't be bound is taken for NULL. */
-    void guess() {
-        guesses = true;
+    /** The types to try for a subquery, whose own went with its table. A failed view has no plan that could confirm one. */
+    static List<SqlType> guessesFor(ViewDef view) {
+        return view.failure() != null
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(TypeKind.UNKNOWN),
+                                Stream.of(TypeKind.values()).filter(kind -> "NDT".indexOf(kind.category()) >= 0))
+                        .map(SqlType::of)
+                        .toList();
+    }
+
+    /** From here on any subquery that can't be bound is taken for NULL, of this type unless the text tells another. */
+    void guess(SqlType type) {
+        guessed = type;
     }
 
     /** An operand of AND or OR stands as a subquery of which nothing is known, and its error counts only if that is in the plan. */
@@ -62,11 +77,12 @@ final class DeadBranches {
 
     /** @param type its type, as far as the text tells it */
     Expr subquery(SqlType type, Supplier<Expr> subquery) {
-        return !guesses
+        SqlType guess = guessed;
+        return guess == null
                 ? subquery.get()
                 : orElse(subquery, error -> {
                     doubtful.add(error);
-                    return Exprs.nullOf(type);
+                    return Exprs.nullOf(type.kind() == TypeKind.UNKNOWN ? guess : type);
                 });
     }
 

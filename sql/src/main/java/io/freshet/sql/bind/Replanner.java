@@ -2,6 +2,7 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
@@ -138,8 +139,19 @@ public final class Replanner {
                 .filter(view -> !present.columns().equals(replacement.columns())
                         && view.plan().reads(present.id())
                         && ColumnUse.usesWholeRows(view.plan()))
-                .flatMap(view -> replanner.withOtherRows(view).stream())
+                .flatMap(view -> replanner.following(view, present).stream())
                 .toList();
+    }
+
+    /** A reader that would get other columns itself is left to the catalog, which refuses that. */
+    private Optional<ViewDef> following(ViewDef reader, ViewDef input) {
+        ViewDef planned = plan(reader);
+        if (planned.failure() != null) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot change the columns of materialized view " + input.name() + " because " + planned.failure());
+        }
+        return Optional.of(planned).filter(_ -> planned.columns().equals(reader.columns()));
     }
 
     /** The view planned again, if that changes its plan and nothing else. */
@@ -210,11 +222,14 @@ public final class Replanner {
         try {
             return byEachReading(view, _ -> {});
         } catch (SqlException refusal) {
-            try {
-                return byEachReading(view, DeadBranches::guess);
-            } catch (RuntimeException _) {
-                throw refusal;
+            for (SqlType type : DeadBranches.guessesFor(view)) {
+                try {
+                    return byEachReading(view, branches -> branches.guess(type));
+                } catch (RuntimeException _) {
+                    // The next type may be the one that it had.
+                }
             }
+            throw refusal;
         }
     }
 
