@@ -4,6 +4,6 @@
 
 **Cause.** `Commands` copies the block's modes before anything is undone. PostgreSQL copies them once the savepoints, or the error, have undone their settings.
 
-**Fix.** None was tried. It is a refusal, and loses nothing.
+**Fix.** A rollback ends the savepoints before it copies the modes, and a block that has lost its work goes back to those of its `BEGIN`.
 
-**Test.** `bugs/promise/chained-block-keeps-an-undone-read-only.py`, which is expected to fail.
+**Test.** `RestoredSessionsTest.aChainLosesTheModesThatWereUndone`, and `bugs/promise/chained-block-keeps-an-undone-read-only.py`.

@@ -6,11 +6,11 @@ Script: `wrong/whole-row-view-made-during-a-replacement-lacks-its-column`. Found
 
 **Cause.** A replacement plans again only the readers that there are when it is bound, and `OutdatedViews` looked for the whole rows of tables alone.
 
-**Fix.** `OutdatedViews` also finds a reader of whole rows whose input view has other columns than it was written for. The gateways renew it, as they do for a table's new column.
+**The first fix** had `OutdatedViews` find such readers, and the gateways renew them. That left two wrong answers: the reader lacked the column until its renewal had switched,
+and one whose input lost a column and got it back in such a race was never found.
 
-**Test.** `ReplacementsSimulationTest.aReaderOfWholeRowsThatRacesWithAReplacementGetsItsColumn`. Its first form failed with and without the fix, since simulated gateways don't start `ViewRenewal`.
-It now starts one, and that form had not been run when this was written. The script is ok with the fix.
+**Fix.** Every order of the race ends in `Rebinding`, which points a plan at an input with other columns. It now refuses a reader of whole rows with `40001`, so no such plan
+is ever stored, and the search in `OutdatedViews` is gone. A lone statement that merely lost the race is run again. One that meets a replacement which is still filling gets the error, since a fill may take hours.
+A transaction that replaces the input itself makes its reader in the same switch.
 
-**Cost.** Each gateway plans such a reader again at each change of the catalog, to find that it is the same. Not timed.
-
-**Left**, by reading. The reader lacks the column until its renewal has switched. One whose input loses a column, and gets it back in such a race, is not found.
+**Test.** The three tests `aReaderOfWholeRows...` of `ReplacementsSimulationTest`.

@@ -1,19 +1,30 @@
 package io.freshet.controller;
 
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. */
 final class CatalogSpread {
     /** A gateway that takes longer is paused or cut off. Its stale plans are still safe, so nobody waits for it until it is heard again. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
-    private record Waiter(long version, Runnable then) {}
+    /** Stale rights are not safe, so each change that takes some away waits this long for every gateway. */
+    private static final Duration PATIENCE_FOR_RIGHTS = Duration.ofSeconds(5);
+
+    private record Waiter(BooleanSupplier isDue, Runnable then) {}
 
     private final Env env;
     private final Map<Link<?>, Long> seen = new LinkedHashMap<>();
@@ -28,9 +39,33 @@ final class CatalogSpread {
         release();
     }
 
-    void whenEverywhere(long version, Runnable then) {
-        Waiter waiter = new Waiter(version, then);
-        waiters.add(waiter);
+    /** Calls back once the changes that made this version have spread, with the gateways that the client must be warned of. */
+    void await(List<CatalogChange> changes, long version, Consumer<List<String>> then) {
+        if (changes.isEmpty()) {
+            then.accept(List.of());
+        } else if (takeRights(changes)) {
+            whenEnforced(version, then);
+        } else {
+            whenEverywhere(version, () -> then.accept(List.of()));
+        }
+    }
+
+    /** A role that they make has none to lose. */
+    private static boolean takeRights(List<CatalogChange> changes) {
+        Set<Long> made = new HashSet<>();
+        for (CatalogChange change : changes) {
+            if (change instanceof CatalogChange.ChangeRole(RoleChange.Create(RoleDef role))) {
+                made.add(role.id());
+            } else if (change instanceof CatalogChange.ChangeRole(RoleChange other)
+                    && !other.loser().stream().allMatch(made::contains)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void whenEverywhere(long version, Runnable then) {
+        waiters.add(new Waiter(() -> seen.values().stream().allMatch(reached -> reached >= version), then));
         env.schedule(PATIENCE, () -> {
             seen.values().removeIf(reached -> reached < version);
             release();
@@ -38,10 +73,27 @@ final class CatalogSpread {
         release();
     }
 
+    /** Waits for every gateway of the cluster, even one that has no link, and gives the names of those that it gave up on. */
+    private void whenEnforced(long version, Consumer<List<String>> then) {
+        Waiter waiter = new Waiter(() -> lacking(version).isEmpty(), () -> then.accept(lacking(version)));
+        waiters.add(waiter);
+        env.schedule(PATIENCE_FOR_RIGHTS, () -> finish(waiter));
+        release();
+    }
+
+    private List<String> lacking(long version) {
+        List<String> gateways = new ArrayList<>(env.config().names(Role.GATEWAY));
+        seen.forEach((link, reached) -> {
+            if (reached >= version) {
+                gateways.remove(link.peer());
+            }
+        });
+        return gateways;
+    }
+
     private void release() {
         seen.keySet().removeIf(link -> !link.isOpen());
-        long oldest = seen.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
-        waiters.stream().filter(waiter -> waiter.version <= oldest).toList().forEach(this::finish);
+        waiters.stream().filter(waiter -> waiter.isDue.getAsBoolean()).toList().forEach(this::finish);
     }
 
     private void finish(Waiter waiter) {

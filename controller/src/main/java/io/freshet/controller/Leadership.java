@@ -216,7 +216,11 @@ final class Leadership {
                 link,
                 change -> desk.write(link.writer(), change, reply -> {
                     if (reply instanceof CatalogWrites.Changed changed) {
-                        whenUsable(change.changes(), changed.version(), () -> link.send(reply));
+                        whenUsable(
+                                change.changes(),
+                                changed.version(),
+                                unreached -> link.send(
+                                        new CatalogWrites.Changed(changed.id(), changed.version(), unreached)));
                     } else {
                         link.send(reply);
                     }
@@ -263,7 +267,7 @@ final class Leadership {
     }
 
     /** Calls back once the client may be told of these changes. */
-    private void whenUsable(List<CatalogChange> changes, long version, Runnable answer) {
+    private void whenUsable(List<CatalogChange> changes, long version, Consumer<List<String>> answer) {
         List<ViewDef> created = changes.stream()
                 .<ViewDef>mapMulti((change, views) -> {
                     if (change instanceof CatalogChange.CreateView(ViewDef view)) {
@@ -275,7 +279,7 @@ final class Leadership {
                 })
                 .toList();
         // Whatever the client does next, through any gateway, should meet the change: a revoked grant, a new view.
-        Runnable done = changes.isEmpty() ? answer : () -> watchers.spread().whenEverywhere(version, answer);
+        Runnable done = () -> watchers.spread().await(changes, version, answer);
         if (!created.isEmpty()) {
             sizes.refresh();
             awaitBirth(created, done);

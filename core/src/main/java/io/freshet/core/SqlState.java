@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 public enum SqlState {
     @Tag(1)
     SUCCESSFUL_COMPLETION("00000"),
+    @Tag(130)
+    WARNING("01000"),
     @Tag(2)
     CONNECTION_FAILURE("08006"),
     @Tag(3)

@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -24,7 +25,7 @@ final class Rebinding {
     /**
      * The reader's plan, over the definitions that these names stand for.
      *
-     * @throws SqlException if a column that it uses is gone, or has another type
+     * @throws SqlException if a column that it uses is gone, or has another type, or if a row that it uses whole has other columns
      */
     static Plan of(ViewDef reader, Function<String, ViewDef> definitions) {
         boolean current = reader.plan().find(Plan.ViewScan.class).stream()
@@ -49,6 +50,17 @@ final class Rebinding {
         List<Expr> outputs = new ArrayList<>();
         for (ColumnDef column : scan.columns()) {
             outputs.add(needed.get(outputs.size()) ? find(column, view) : Exprs.nullOf(column.type()));
+        }
+        // A reader of another dialect is planned again before anybody sees it.
+        if (reader.isOfThisDialect()
+                && needed.cardinality() == outputs.size()
+                && ColumnUse.usesWholeRows(reader.plan())) {
+            throw new SqlError(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access because materialized view " + reader.name()
+                                    + " uses whole rows of " + view.name() + ", whose columns are being replaced",
+                            Replacements.AFTER_THE_SWITCH)
+                    .toException();
         }
         return new Plan.Project(view.scan(), outputs);
     }

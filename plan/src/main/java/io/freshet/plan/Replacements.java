@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class Replacements {
+    /** The detail of a conflict that lasts for as long as a new definition fills. */
+    public static final String AFTER_THE_SWITCH = "Run it again once the replacement has ended.";
+
     /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
     private static final int KEPT_ENDINGS = 256;
 

@@ -78,6 +78,8 @@ public final class CatalogWriter {
         private final CompletableFuture<Long> version = new CompletableFuture<>();
         private final Timer timeout = env.schedule(PATIENCE, () -> cancel(TOO_SLOW));
 
+        private List<String> unreached = List.of();
+
         private Commit(List<CatalogChange> changes, @Nullable TransactionId known, boolean isRestored) {
             this.changes = List.copyOf(changes);
             this.isRestored = isRestored;
@@ -87,6 +89,11 @@ public final class CatalogWriter {
         /** Gives, on the loop, the first version of the catalog that has the changes. It fails with 40003 if that is unknown. */
         public CompletableFuture<Long> version() {
             return version;
+        }
+
+        /** Once it has committed, the gateways that may still go by rights that it took away. */
+        public List<String> unreached() {
+            return unreached;
         }
 
         /** Stops waiting. Within two seconds the version is given after all, or fails with this error or 40003. */
@@ -108,6 +115,7 @@ public final class CatalogWriter {
         protected void onReply(CatalogWrites.Reply reply) {
             if (reply instanceof CatalogWrites.Changed changed) {
                 timeout.cancel();
+                unreached = changed.unreached();
                 version.complete(changed.version());
             } else {
                 onFailure(((CatalogWrites.Refused) reply).error());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Between a writer of the catalog and the controller's leader. */
 public final class CatalogWrites {
     public static final Protocol<Change, Reply> PROTOCOL =
-            Protocol.of("controller/writes", 1, Change.class, Reply.class);
+            Protocol.of("controller/writes", 2, Change.class, Reply.class);
 
     /** The most that the changes of one transaction may take, encoded. */
     public static final int MAX_CHANGE_BYTES = 48 << 20;
@@ -40,9 +40,17 @@ public final class CatalogWrites {
 
     public sealed interface Reply extends LeaderWriter.Reply {}
 
-    /** The catalog has had the changes since this version. */
+    /**
+     * The catalog has had the changes since this version.
+     *
+     * @param unreached if they take rights away, the gateways that may still go by the old ones
+     */
     @Tag(1)
-    public record Changed(long id, long version) implements Reply {}
+    public record Changed(long id, long version, List<String> unreached) implements Reply {
+        public Changed(long id, long version) {
+            this(id, version, List.of());
+        }
+    }
 
     @Tag(2)
     public record Refused(long id, SqlError error) implements Reply {}

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a session keeps, and what it loses, when something fails in the middle. */
@@ -39,6 +40,19 @@ class RestoredSessionsTest {
             client.run(end);
             assertThat(client.value("SHOW transaction_isolation")).isEqualTo("repeatable read");
             assertThat(client.value("SHOW transaction_read_only")).isEqualTo("on");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAVEPOINT a, false", "SAVEPOINT a, true", "SELECT 1, true"})
+    void aChainLosesTheModesThatWereUndone(String first, boolean fails) throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run("BEGIN; " + first + "; SET TRANSACTION READ ONLY");
+            if (fails) {
+                assertThat(client.error("SELECT 1 / 0")).isEqualTo("22012");
+            }
+            client.run("ROLLBACK AND CHAIN");
+            assertThat(client.value("SHOW transaction_read_only")).isEqualTo("off");
         }
     }
 

@@ -4,8 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.gateway.cluster.ViewRenewal;
-import io.freshet.gateway.statement.Statements;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
@@ -241,15 +239,35 @@ class ReplacementsSimulationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aReaderOfWholeRowsThatRacesWithAReplacementGetsItsColumn(boolean isReaderFirst) {
-        Clients gateway = sim.node("gateway-1").instance(Clients.class);
-        ViewRenewal.start(gateway.env, gateway.controller(), () -> Statements.newId(sim.random()));
+    void aReaderOfWholeRowsConflictsWithAReplacementThatItRaces(boolean isReaderFirst) {
         succeed(one, "BEGIN; " + (isReaderFirst ? WIDEN_ITEMS : FEED));
         succeed(two, isReaderFirst ? FEED : WIDEN_ITEMS);
-        succeed(one, "COMMIT");
-        sim.runFor(ofSeconds(5));
+        assertThat(one.run("COMMIT").state()).isEqualTo("40001");
+        succeed(one, isReaderFirst ? WIDEN_ITEMS : FEED);
 
         assertThat(succeed(two, "TABLE feed")).isEqualTo("1");
+    }
+
+    @Test
+    void aReaderOfWholeRowsIsRefusedWhileItsInputGainsAColumn() {
+        holdFills();
+        List<SqlClient.Answer> widening = send(two, WIDEN_ITEMS);
+        assertThat(one.run(FEED).state()).isEqualTo("40001");
+        sim.network().heal();
+        assertThat(await(widening).state()).isNull();
+        succeed(one, FEED);
+
+        assertThat(succeed(one, "TABLE feed")).isEqualTo("1");
+    }
+
+    @Test
+    void aReaderOfWholeRowsMayBeMadeWithItsInputsReplacement() {
+        succeed(
+                one,
+                "BEGIN; " + REPLACE + "items AS SELECT amount FROM a.item; " + REPLACE
+                        + "feed AS SELECT to_jsonb(i) FROM items i; COMMIT");
+
+        assertThat(succeed(two, "TABLE feed")).isEqualTo("{\"amount\": 100}");
     }
 
     /** Has the second session ask for a replacement that stays pending until it times out. */

@@ -9,6 +9,7 @@ import io.freshet.gateway.session.SqlServer;
 import io.freshet.sim.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class SqlClient {
             return BROKEN.equals(state) ? Duration.ofSeconds(2) : Duration.ZERO;
         }
     }
+
+    /** The notices and warnings that it has been sent. */
+    final List<String> notices = new ArrayList<>();
 
     private final Simulation sim;
     private final SqlGateways gateways;
@@ -199,6 +203,7 @@ final class SqlClient {
                         int code = text.indexOf("\0C") + 2;
                         answer = new Answer(text.substring(code, code + 5), text.replace('\0', ' '), answer.value());
                     }
+                    case 'N' -> notices.add(text.replace('\0', ' '));
                     case 'Z' -> finish();
                     default -> {}
                 }

@@ -29,4 +29,26 @@ class StaleCatalogSimulationTest {
                 .isEqualTo("42P01");
         assertThat(stale.run("SELECT 1").state()).isEqualTo("25P02");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP ROLE leaver", "REVOKE ALL ON a.t FROM leaver", "ALTER ROLE leaver NOLOGIN"})
+    void takingRightsWaitsForEveryGatewayAndNamesThoseThatItMissed(String taking) {
+        Scenario scenario = new Scenario(1);
+        scenario.loaded = false;
+        Simulation sim = scenario.sim;
+        SqlClient admin = SqlClient.patient(sim, new SqlGateways(scenario), "gateway-1");
+        assertThat(admin.run("CREATE USER leaver; CREATE USER other; GRANT ALL ON a.t TO leaver")
+                        .state())
+                .isNull();
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+
+        assertThat(admin.run(taking).state()).isNull();
+        assertThat(admin.notices).singleElement().asString().contains("WARNING", "gateway-2 could not be reached");
+
+        Duration healed = sim.elapsed().plusSeconds(2);
+        sim.after(Duration.ofSeconds(2), sim.network()::heal);
+        assertThat(admin.run("DROP ROLE other").state()).isNull();
+        assertThat(sim.elapsed()).isGreaterThan(healed);
+        assertThat(admin.notices).hasSize(1);
+    }
 }

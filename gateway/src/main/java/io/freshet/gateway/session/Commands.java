@@ -87,8 +87,7 @@ final class Commands {
         if (transactions.inBlock()) {
             session.warn(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
-        transactions.current().setModes(begin.modes());
-        transactions.begin();
+        transactions.begin(begin.modes());
         return begin.tag();
     }
 
@@ -96,7 +95,8 @@ final class Commands {
         if (transactions.status() == TransactionStatus.FAILED) {
             return tag(rollback(chain));
         }
-        TransactionModes next = beforeEnd(chain);
+        checkEnd(chain);
+        TransactionModes next = chain ? transactions.current().modes() : null;
         return transactions.commit(job).thenCompose(_ -> {
             chain(next);
             return tag("COMMIT");
@@ -104,14 +104,14 @@ final class Commands {
     }
 
     private String rollback(boolean chain) {
-        TransactionModes next = beforeEnd(chain);
+        checkEnd(chain);
+        TransactionModes next = chain ? transactions.modesAtRollback() : null;
         transactions.rollback();
         chain(next);
         return "ROLLBACK";
     }
 
-    /** The modes of the transaction that follows, or null if none does. */
-    private @Nullable TransactionModes beforeEnd(boolean chain) {
+    private void checkEnd(boolean chain) {
         if (!transactions.inBlock()) {
             if (chain) {
                 throw new SqlException(
@@ -119,12 +119,11 @@ final class Commands {
             }
             session.warn(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
-        return chain ? transactions.modes() : null;
     }
 
     private void chain(@Nullable TransactionModes modes) {
         if (modes != null) {
-            transactions.begin().setModes(modes);
+            transactions.begin(modes);
         }
     }
 

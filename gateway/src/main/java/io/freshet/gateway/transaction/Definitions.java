@@ -3,6 +3,7 @@ package io.freshet.gateway.transaction;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -11,6 +12,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class Definitions {
 
     private final Cluster cluster;
     private final LostRaces races;
+    private final Consumer<SqlError> warnings;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final AlteredTables altered;
     private final ReplacedViews replaced;
@@ -48,7 +52,8 @@ public final class Definitions {
     /** Whether a statement has been bound while {@link #visible} had other transactions' pending definitions. */
     private boolean hasBorrowed;
 
-    Definitions(Cluster cluster, LostRaces races) {
+    Definitions(Cluster cluster, LostRaces races, Consumer<SqlError> warnings) {
+        this.warnings = warnings;
         this.cluster = cluster;
         this.races = races;
         this.altered = new AlteredTables(cluster);
@@ -92,12 +97,15 @@ public final class Definitions {
         // They go before any remaking, which gives views other ids. The commit checks them, if no later catalog does
         // first.
         statement.stream().filter(CatalogChange::isGuard).forEach(changes::add);
-        SqlState refusal = refusalByOldDefinitions(more);
-        boolean isDependedOn = refusal == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
+        SqlError refusal = refusalByOldDefinitions(more);
+        boolean isDependedOn = refusal != null && refusal.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
         if (more.size() == 1
                 && more.getFirst() instanceof CatalogChange.CreateView(ViewDef view)
-                && (isDependedOn || refusal == SqlState.FEATURE_NOT_SUPPORTED)) {
-            // It uses a column that only a new definition has, or has with this type.
+                && refusal != null
+                && (isDependedOn
+                        || refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
+                        || Replacements.AFTER_THE_SWITCH.equals(refusal.detail()))) {
+            // It uses a column, a type or a whole row that only a new definition has.
             apply(replaced.creatingAtSwitch(view));
             return List.of();
         }
@@ -131,7 +139,7 @@ public final class Definitions {
     }
 
     /** The changes suit the replaced views' new definitions, but may drop what the old ones read, or read what they lack. */
-    private @Nullable SqlState refusalByOldDefinitions(List<CatalogChange> more) {
+    private @Nullable SqlError refusalByOldDefinitions(List<CatalogChange> more) {
         if (replaced.isEmpty() || more.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
             return null;
         }
@@ -139,7 +147,7 @@ public final class Definitions {
             var _ = overlaid.apply(tentatively(more));
             return null;
         } catch (SqlException e) {
-            return e.state();
+            return e.error();
         }
     }
 
@@ -237,7 +245,7 @@ public final class Definitions {
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
         }
-        return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id))
+        return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id, warnings))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : altered.discard(job, filled))
@@ -253,10 +261,25 @@ public final class Definitions {
     /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */
     public static CompletableFuture<Catalog> changeCatalog(
             Cluster cluster, Job job, List<CatalogChange> changes, @Nullable TransactionId id) {
+        return changeCatalog(cluster, job, changes, id, _ -> {});
+    }
+
+    private static CompletableFuture<Catalog> changeCatalog(
+            Cluster cluster,
+            Job job,
+            List<CatalogChange> changes,
+            @Nullable TransactionId id,
+            Consumer<SqlError> warnings) {
         job.checkpoint();
         CatalogWriter.Commit commit = cluster.catalogWriter().commit(changes, id);
         job.onCancel(commit::cancel);
         return commit.version()
+                .whenComplete((_, _) -> commit.unreached()
+                        .forEach(gateway -> warnings.accept(new SqlError(
+                                SqlState.WARNING,
+                                gateway
+                                        + " could not be reached, and may go by the old rights until it hears from the controller",
+                                "Stop it to be sure. After a restart it lets no role in until it has heard."))))
                 .thenCompose(version -> Futures.attempt(
                                 () -> job.await(cluster.controller().catalogAt(version)))
                         .exceptionally(failure -> {

@@ -53,6 +53,13 @@ final class Savepoints {
         forgetFrom(place);
     }
 
+    void releaseAll() {
+        if (!isEmpty()) {
+            oldestFirst.getFirst().onEnd.run();
+            forgetFrom(0);
+        }
+    }
+
     /** Forgets all later savepoints, and gives what undoes all that followed this one. */
     Runnable backTo(String name) {
         forgetFrom(find(name) + 1);

@@ -4,6 +4,7 @@ import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -21,6 +22,7 @@ import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.wire.Backend;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
@@ -42,6 +44,7 @@ public final class Transaction implements ReadScope {
     private final Cluster cluster;
     private final User user;
     private final Settings settings;
+    private final Output output;
     private final SourceWork sources;
     private final ContestedReads contested;
     private final long nowMicros;
@@ -49,6 +52,7 @@ public final class Transaction implements ReadScope {
     private boolean explicit;
     private boolean readOnly;
     private String isolation;
+    private @Nullable TransactionModes begun;
     private int statements;
     private boolean endsAfterStatement;
     private boolean queried;
@@ -80,6 +84,7 @@ public final class Transaction implements ReadScope {
         this.user = user;
         this.settings = settings;
         this.sources = new SourceWork(cluster, output);
+        this.output = output;
         this.contested = contested;
         this.nowMicros = cluster.env().wallMicros();
         this.readOnly = settings.readOnlyByDefault();
@@ -107,7 +112,13 @@ public final class Transaction implements ReadScope {
         return explicit;
     }
 
+    /** The modes that its BEGIN gave it. An error undoes any that were set later. */
+    TransactionModes begunModes() {
+        return begun == null ? modes() : begun;
+    }
+
     void makeExplicit() {
+        begun = begunModes();
         explicit = true;
     }
 
@@ -229,11 +240,17 @@ public final class Transaction implements ReadScope {
             throw mixed();
         }
         if (definitions == null) {
-            definitions = new Definitions(cluster, races);
+            definitions = new Definitions(cluster, races, this::warn);
         }
         // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);
         return definitions.add(changes);
+    }
+
+    private void warn(SqlError warning) {
+        if (settings.wantsWarnings()) {
+            Backend.report(output.buffer(), Backend.Severity.WARNING, warning, null);
+        }
     }
 
     /** The catalog and a source can't commit as one. Rows of a new table are safe: without the table nobody sees them. */

@@ -12,6 +12,7 @@ import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
+import io.freshet.plan.Replacements;
 import io.freshet.sql.ast.Command.TransactionModes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -93,10 +94,11 @@ public final class Transactions {
     public Runnable restart() {
         boolean explicit = inBlock();
         TransactionModes modes = current().modes();
+        TransactionModes begun = current().begunModes();
         Runnable restoreSettings = settings.rewind();
         return () -> {
             rollback();
-            (explicit ? begin() : current()).setModes(modes);
+            (explicit ? begin(begun) : current()).setModes(modes);
             restoreSettings.run();
         };
     }
@@ -105,9 +107,13 @@ public final class Transactions {
         return status() != TransactionStatus.IDLE;
     }
 
-    /** The open block's modes, even if it has failed. */
-    public TransactionModes modes() {
-        return lostModes != null ? lostModes : current().modes();
+    /** The modes that a rollback of the open block leaves to the next in its chain, without those that it undoes. */
+    public TransactionModes modesAtRollback() {
+        if (lostModes != null) {
+            return lostModes;
+        }
+        current().savepoints.releaseAll();
+        return current().modes();
     }
 
     public void checkNotFailed() {
@@ -119,7 +125,8 @@ public final class Transactions {
     }
 
     /** Makes a block of the open transaction. */
-    public Transaction begin() {
+    public Transaction begin(TransactionModes modes) {
+        current().setModes(modes);
         current().makeExplicit();
         return current();
     }
@@ -184,7 +191,7 @@ public final class Transactions {
         return Futures.repeat(() -> Futures.attempt(statement)
                         .thenCompose(result -> commit(job).thenApply(_ -> !outcome.complete(result)))
                         .exceptionallyCompose(failure -> {
-                            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) || awaitsAFill(failure)) {
                                 return CompletableFuture.failedFuture(failure);
                             }
                             String absent = current == null ? null : current.absent;
@@ -200,6 +207,13 @@ public final class Transactions {
                                             : Snapshot.RETRY_DELAY));
                         }))
                 .thenCompose(_ -> outcome);
+    }
+
+    /** A fill may take hours, which is too long to keep trying. */
+    private boolean awaitsAFill(Throwable conflict) {
+        return reruns >= POLITE_TRIES
+                && Replacements.AFTER_THE_SWITCH.equals(
+                        Futures.toError(conflict).detail());
     }
 
     /** The source that a moment of the open transaction has lacked, if that may write. */
@@ -292,7 +306,7 @@ public final class Transactions {
     }
 
     private void loseWork() {
-        TransactionModes modes = inBlock() ? modes() : null;
+        TransactionModes modes = lostModes == null && inBlock() ? current().begunModes() : lostModes;
         end(false);
         failed = modes != null;
         lostModes = modes;

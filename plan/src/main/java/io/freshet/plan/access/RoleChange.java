@@ -2,10 +2,26 @@ package io.freshet.plan.access;
 
 import io.freshet.core.codec.Tag;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the roles. Each says only what changes, so two that race never undo each other. */
 public sealed interface RoleChange {
+    /** The role that may lose a right, or its way in, by this change. */
+    default OptionalLong loser() {
+        return switch (this) {
+            case Drop drop -> OptionalLong.of(drop.role);
+            case Alter alter
+            when Boolean.FALSE.equals(alter.login) || Boolean.FALSE.equals(alter.superuser) ->
+                OptionalLong.of(alter.role);
+            case SetPassword set -> OptionalLong.of(set.role);
+            case SetPrivileges set when !set.granted -> OptionalLong.of(set.role);
+            case SetMembership set when !set.member -> OptionalLong.of(set.role);
+            case RevokeByName revoke -> OptionalLong.of(revoke.role);
+            default -> OptionalLong.empty();
+        };
+    }
+
     @Tag(1)
     record Create(RoleDef role) implements RoleChange {}
 

@@ -1,12 +1,9 @@
 package io.freshet.sql.bind;
 
 import io.freshet.plan.Catalog;
-import io.freshet.plan.ColumnDef;
-import io.freshet.plan.ColumnUse;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
-import io.freshet.sql.rel.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the views that another dialect planned, and those that use the whole rows of a table or view, or name an enum, that has changed. */
+/** Finds the views that another dialect planned, and those that use the whole rows of a table, or name an enum, that has changed. */
 public final class OutdatedViews {
     private OutdatedViews() {}
 
@@ -33,28 +30,13 @@ public final class OutdatedViews {
         catalog.views().stream()
                 .filter(view -> view.isOfThisDialect()
                         && view.failure() == null
-                        && (new FollowedTables(catalog).usesAlteredRows(view.plan())
-                                || usesAlteredViewRows(view, catalog)
-                                || enums.hasChangedCast(view)))
+                        && (new FollowedTables(catalog).usesAlteredRows(view.plan()) || enums.hasChangedCast(view)))
                 .forEach(view -> sets.add(List.of(view)));
         sets.addAll(connect(
                 catalog.views().stream().filter(view -> !view.isOfThisDialect()).toList()));
         sets.removeIf(set -> set.stream()
                 .anyMatch(view -> catalog.replacements().draftOf(view).isPresent()));
         return sets;
-    }
-
-    /** A replacement takes the readers of its whole rows along, but only those that there were when it was bound. */
-    private static boolean usesAlteredViewRows(ViewDef view, Catalog catalog) {
-        List<Reference> references = view.references();
-        return references != null
-                && references.stream()
-                        .filter(written -> written.schema().equals(Catalog.VIEW_SCHEMA))
-                        .anyMatch(written -> catalog.viewOfRelation(written.relation())
-                                .filter(now -> !Lists.map(now.columns(), ColumnDef::name)
-                                        .equals(Lists.map(written.columns(), Reference.Column::name)))
-                                .isPresent())
-                && ColumnUse.usesWholeRows(view.plan());
     }
 
     private static Collection<List<ViewDef>> connect(List<ViewDef> views) {
