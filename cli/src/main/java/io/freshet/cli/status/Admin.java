@@ -25,7 +25,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -34,6 +36,10 @@ public final class Admin implements AutoCloseable {
     /** Twice the time after which a busy node says that it is busy. */
     static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    /** However late a command is, a busy node gets the time to say so. */
+    private static final Duration LEAST_PATIENCE = Duration.ofMillis(600);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int MOST_ASKED = 100;
     private static final int ASKED_OF_EACH_ROLE = 3;
 
@@ -100,33 +106,33 @@ public final class Admin implements AutoCloseable {
 
     /** What those of these nodes that answer say. */
     public Map<String, AdminClient.Report> reports(List<String> nodes) {
-        return client.status(nodes, PATIENCE);
+        return reports(nodes, new Patience(env, PATIENCE));
     }
 
-    /** Each node's last heartbeat, as the controller's voters have it. It waits this long at most for a silent voter. */
-    public Map<String, Heard> roll(Duration patience) {
-        CompletableFuture<Boolean> read = new CompletableFuture<>();
-        env.execute(() -> roll.refresh(() -> read.complete(true)));
-        read.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+    private Map<String, AdminClient.Report> reports(List<String> nodes, Patience patience) {
+        Map<String, AdminClient.Report> reports = new ConcurrentHashMap<>();
+        patience.waitFor(done -> client.status(without(reports.keySet(), nodes), CALL_TIMEOUT, reports::put, done))
                 .join();
+        return Map.copyOf(reports);
+    }
+
+    /** Each node's last heartbeat, as the controller's voters have it. It listens this long for a silent voter. */
+    public Map<String, Heard> roll(Duration patience) {
+        new Patience(env, patience).waitFor(roll::refresh).join();
         return CompletableFuture.supplyAsync(roll::heard, env).join();
     }
 
-    /** Asking each of a thousand nodes takes too long, so only those whose heartbeat is overdue are asked. */
-    private Map<String, NodeStatus> statusesByRoll(Deadline deadline) {
+    /** Asking each of a thousand nodes takes long, so those whose heartbeat is not overdue are taken at its word. */
+    private Map<String, NodeStatus> statusesByRoll(Duration patience) {
         Map<String, NodeStatus> statuses = new HashMap<>();
-        long asked = System.nanoTime();
-        roll(deadline.cap(PATIENCE.dividedBy(2))).forEach((node, heard) -> {
-            if (!heard.isOverdue(asked)) {
-                statuses.put(node, heard.vitals().status());
-            }
-        });
-        List<String> overdue = deadline.await(latestConfig(), config()).nodes().stream()
-                .map(NodeSpec::name)
-                .filter(name -> !statuses.containsKey(name))
-                .limit(MOST_ASKED)
-                .toList();
-        statuses.putAll(statusesOf(client.status(overdue, deadline.cap(PATIENCE))));
+        if (config().nodes().size() > MOST_ASKED) {
+            long asked = System.nanoTime();
+            roll(patience).forEach((node, heard) -> {
+                if (!heard.isOverdue(asked)) {
+                    statuses.put(node, heard.vitals().status());
+                }
+            });
+        }
         return statuses;
     }
 
@@ -144,35 +150,44 @@ public final class Admin implements AutoCloseable {
         return client;
     }
 
-    /** What the nodes that answer say. */
+    /** What the nodes that answer say. Of those with no recent heartbeat, it asks only the first hundred. */
     public Map<String, NodeStatus> statuses() {
-        return isBig() ? statusesByRoll(Deadline.after(PATIENCE.multipliedBy(2))) : statusesOf(client.status(PATIENCE));
-    }
-
-    /** The same, for a command with a deadline. Every wait for silent nodes ends then, unless answers keep coming. */
-    Map<String, NodeStatus> statuses(Deadline deadline) {
-        if (isBig()) {
-            return statusesByRoll(deadline);
-        }
-        List<NodeSpec> asked = config().nodes();
-        Map<String, NodeStatus> statuses = statusesOf(client.status(PATIENCE, deadline.left()));
-        List<String> newcomers = deadline.await(latestConfig(), config()).nodes().stream()
-                .filter(node -> !asked.contains(node) && !statuses.containsKey(node.name()))
-                .map(NodeSpec::name)
-                .toList();
-        statuses.putAll(
-                isBig() ? statusesByRoll(deadline) : statusesOf(client.status(newcomers, deadline.cap(PATIENCE))));
+        Map<String, NodeStatus> statuses = statusesByRoll(PATIENCE.dividedBy(2));
+        reports(without(statuses.keySet(), names(config().nodes())).stream()
+                        .limit(MOST_ASKED)
+                        .toList())
+                .forEach((node, report) -> statuses.put(node, report.status()));
         return statuses;
     }
 
-    private boolean isBig() {
-        return config().nodes().size() > MOST_ASKED;
-    }
+    /** Each of the nodes that has no status was asked, and refused or stayed silent. */
+    record Survey(ClusterConfig config, Map<String, NodeStatus> statuses) {}
 
-    private static Map<String, NodeStatus> statusesOf(Map<String, AdminClient.Report> reports) {
+    /** Asks every node, also those that it hears of meanwhile. */
+    Survey survey(Deadline deadline) {
         Map<String, NodeStatus> statuses = new HashMap<>();
-        reports.forEach((node, report) -> statuses.put(node, report.status()));
-        return statuses;
+        ClusterConfig first = config();
+        survey(first.nodes(), deadline, statuses);
+        ClusterConfig latest = deadline.await(latestConfig(), config());
+        Set<NodeSpec> asked = Set.copyOf(first.nodes());
+        survey(without(asked, latest.nodes()), deadline, statuses);
+        return new Survey(latest, statuses);
+    }
+
+    private void survey(List<NodeSpec> nodes, Deadline deadline, Map<String, NodeStatus> statuses) {
+        if (!nodes.isEmpty()) {
+            statuses.putAll(statusesByRoll(deadline.cap(PATIENCE.dividedBy(2))));
+            reports(without(statuses.keySet(), names(nodes)), new Patience(env, LEAST_PATIENCE, PATIENCE, deadline))
+                    .forEach((node, report) -> statuses.put(node, report.status()));
+        }
+    }
+
+    private static List<String> names(List<NodeSpec> nodes) {
+        return nodes.stream().map(NodeSpec::name).toList();
+    }
+
+    private static <T> List<T> without(Set<T> some, List<T> all) {
+        return all.stream().filter(each -> !some.contains(each)).toList();
     }
 
     /** Orders a voter to stop waiting to hear from a lost one. A capture node is a voter of every PostgreSQL source. */

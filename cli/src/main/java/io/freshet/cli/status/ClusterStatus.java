@@ -2,6 +2,7 @@ package io.freshet.cli.status;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
@@ -65,12 +66,10 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     public record Replica(String node, @Nullable Long replayed) {}
 
     public static ClusterStatus of(LocalCluster cluster, Admin admin, Deadline deadline) {
-        CompletableFuture<Optional<List<ViewStatus>>> asking = admin.latestConfig()
-                .thenComposeAsync(latest -> ViewStatus.ask(Logins.gateways(latest).values().stream()
-                        .limit(GATEWAYS_ASKED)
-                        .toList()));
-        Map<String, NodeStatus> answers = admin.statuses(deadline);
-        ClusterConfig config = admin.config();
+        CompletableFuture<Optional<List<ViewStatus>>> asking = askForViews(admin, deadline);
+        Admin.Survey survey = admin.survey(deadline);
+        Map<String, NodeStatus> answers = survey.statuses();
+        ClusterConfig config = survey.config();
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
                 .toList();
@@ -89,6 +88,19 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
         Optional<List<ViewStatus>> views =
                 gateways.isEmpty() ? asking.getNow(Optional.empty()) : forViews.await(asking, Optional.empty());
         return new ClusterStatus(nodes, sources, views.orElse(List.of()), views.isPresent());
+    }
+
+    /** Logging in and asking is the longest chain of waits, so it doesn't wait for the membership, which is seldom news. */
+    private static CompletableFuture<Optional<List<ViewStatus>>> askForViews(Admin admin, Deadline deadline) {
+        List<Endpoint> known = gateways(admin.config());
+        CompletableFuture<Optional<List<ViewStatus>>> early = ViewStatus.ask(known, deadline);
+        return admin.latestConfig()
+                .thenApplyAsync(ClusterStatus::gateways)
+                .thenCompose(latest -> latest.equals(known) ? early : ViewStatus.ask(latest, deadline));
+    }
+
+    private static List<Endpoint> gateways(ClusterConfig config) {
+        return Logins.gateways(config).values().stream().limit(GATEWAYS_ASKED).toList();
     }
 
     private static Node node(LocalCluster cluster, NodeSpec node, @Nullable NodeStatus answer) {

@@ -33,15 +33,15 @@ public record ViewStatus(
      * Asks all the gateways, since one may be dead, paused or cut off, and takes the answer in which the fewest views
      * wait. The result is empty if every one fails.
      */
-    static CompletableFuture<Optional<List<ViewStatus>>> ask(Collection<Endpoint> gateways) {
+    static CompletableFuture<Optional<List<ViewStatus>>> ask(Collection<Endpoint> gateways, Deadline deadline) {
         List<CompletableFuture<Optional<List<ViewStatus>>>> answers = gateways.stream()
                 .map(gateway -> CompletableFuture.supplyAsync(
                         () -> query(gateway), Thread.ofPlatform().daemon()::start))
                 .toList();
         CompletableFuture<Void> enough = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new));
         for (CompletableFuture<Optional<List<ViewStatus>>> answer : answers) {
-            var _ = answer.thenAccept(views -> views.ifPresent(
-                    _ -> enough.completeOnTimeout(null, AFTER_FIRST.toMillis(), TimeUnit.MILLISECONDS)));
+            var _ = answer.thenAccept(views -> views.ifPresent(_ ->
+                    enough.completeOnTimeout(null, deadline.cap(AFTER_FIRST).toMillis(), TimeUnit.MILLISECONDS)));
         }
         return enough.thenApply(_ -> answers.stream()
                 .flatMap(answer -> answer.getNow(Optional.empty()).stream())

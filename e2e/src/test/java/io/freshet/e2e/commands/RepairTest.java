@@ -2,6 +2,7 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
@@ -56,6 +57,26 @@ class RepairTest {
 
             assertThat(status.views()).map(ViewStatus::name).containsExactly("total");
         }
+    }
+
+    @Test
+    @Order(1)
+    void aStatusThatSeldomRunsCallsNoLiveNodeDown() throws IOException {
+        // Once it has a socket, it is stopped for longer than any wait of its own after each 50 ms, ten times.
+        String starved = """
+                "$0" status --json --dir "$1" &
+                while kill -0 $! && ! ls -l /proc/$!/fd | grep -q socket; do sleep 0.01; done
+                for _ in {1..10}; do sleep 0.05; kill -STOP $! && sleep 1.1 && kill -CONT $!; done
+                wait $!
+                """;
+
+        String status = Program.run(List.of(
+                        "bash", "-c", starved, Program.FRESHET, cluster.dir().toString()))
+                .succeeded();
+
+        assertThat(new ObjectMapper().readTree(status).get("nodes"))
+                .isNotEmpty()
+                .allMatch(node -> node.get("up").asBoolean());
     }
 
     @Test

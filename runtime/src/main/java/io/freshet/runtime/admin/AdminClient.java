@@ -19,13 +19,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** A command's side of the admin protocol. Its methods block, so call them from any thread but the Env's own. */
 public final class AdminClient {
     private static final Duration ORDER_TIMEOUT = Duration.ofMillis(1500);
-
-    private static final Duration LULL = Duration.ofMillis(250);
 
     /** A node that has answered. */
     public record Report(long pid, NodeStatus status) {}
@@ -43,31 +41,14 @@ public final class AdminClient {
         return reports(ask(allNodes(), new AdminMessages.GetStatus(), timeout));
     }
 
-    /**
-     * Like {@link #status(Duration)}, for a caller with a deadline: once {@code hurryAfter} has passed, it waits only while answers keep coming. A timeout begins when its link is set up, which on a busy machine may be late.
-     */
-    public Map<String, Report> status(Duration timeout, Duration hurryAfter) {
-        Map<String, CompletableFuture<Outcome<Reply>>> answers =
-                send(allNodes(), new AdminMessages.GetStatus(), timeout);
-        CompletableFuture<Void> all = CompletableFuture.allOf(answers.values().toArray(CompletableFuture[]::new));
-        Map<String, Report> reports = Map.of();
-        int known;
-        Duration wait = hurryAfter.minus(LULL);
-        do {
-            known = reports.size();
-            all.copy()
-                    .completeOnTimeout(null, Math.max(0, wait.toMillis()), TimeUnit.MILLISECONDS)
-                    .join();
-            Map<String, Outcome<Reply>> outcomes = new LinkedHashMap<>();
-            answers.forEach((node, answer) -> {
-                if (answer.isDone()) {
-                    outcomes.put(node, answer.join());
-                }
-            });
-            reports = reports(outcomes);
-            wait = LULL;
-        } while (!all.isDone() && (reports.isEmpty() || reports.size() > known));
-        return all.isDone() ? reports(join(answers)) : reports;
+    /** Asks without blocking. On the loop, it hands over each report as it comes, and says when no more will. */
+    public void status(List<String> nodes, Duration timeout, BiConsumer<String, Report> heard, Runnable done) {
+        var _ = CompletableFuture.allOf(send(nodes, new AdminMessages.GetStatus(), timeout).entrySet().stream()
+                        .map(answer -> answer.getValue()
+                                .thenAccept(outcome -> reports(Map.of(answer.getKey(), outcome))
+                                        .forEach(heard)))
+                        .toArray(CompletableFuture[]::new))
+                .thenRunAsync(done, env);
     }
 
     private static Map<String, Report> reports(Map<String, Outcome<Reply>> outcomes) {
