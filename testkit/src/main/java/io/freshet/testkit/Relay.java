@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A loopback port that leads to another, over a network that can be slow or cut. A cut is silence, not a close: bytes
@@ -18,6 +19,7 @@ public final class Relay implements AutoCloseable {
     private final ServerSocket listener;
     private final int target;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger connections = new AtomicInteger();
     private volatile Duration delay = Duration.ZERO;
     private volatile CountDownLatch healed = new CountDownLatch(0);
 
@@ -35,6 +37,7 @@ public final class Relay implements AutoCloseable {
         start(() -> {
             while (true) {
                 Socket client = listener.accept();
+                connections.incrementAndGet();
                 start(() -> serve(client));
             }
         });
@@ -42,6 +45,11 @@ public final class Relay implements AutoCloseable {
 
     public int port() {
         return listener.getLocalPort();
+    }
+
+    /** How many it has accepted so far. */
+    public int connections() {
+        return connections.get();
     }
 
     /** Makes what is sent either way wait this long. */

@@ -197,7 +197,7 @@ class PostgresTablesTest {
                             + Long.MAX_VALUE + ")"))
                     .containsExactly("2");
             assertThat(source.query(
-                            source.servers.standby(), "SELECT max(spill_txns) > 0 FROM pg_stat_replication_slots"))
+                            source.servers.standby(), "SELECT max(stream_txns) > 0 FROM pg_stat_replication_slots"))
                     .containsExactly("t");
             source.write("TRUNCATE t");
             source.assertSame("big_v", totals);

@@ -1,6 +1,7 @@
 package io.freshet.postgres.decode;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** What a replication stream sends: a message of {@code pgoutput}'s, or a keepalive. */
 @SuppressWarnings("ArrayRecordComponent") // None is compared.
@@ -59,7 +60,55 @@ record Frame(byte[] bytes) {
         return ByteBuffer.wrap(bytes).getLong(HEADER_BYTES + 2 + Long.BYTES);
     }
 
-    /** A transaction is sent only once it has committed, so its start says where and when it did. */
+    /** All but the header. */
+    byte[] message() {
+        return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+    }
+
+    /** The transaction or savepoint that a message names first, if it is of one that is sent in parts. */
+    int xid() {
+        return body().getInt();
+    }
+
+    /** That message, as it is in a transaction that is sent whole. */
+    Frame withoutXid() {
+        int body = HEADER_BYTES + 1;
+        byte[] shorter = Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length);
+        System.arraycopy(bytes, 0, shorter, 0, body);
+        return new Frame(shorter);
+    }
+
+    /** Whether a Stream Abort is of a transaction, and not of one of its savepoints. */
+    boolean abortsAll() {
+        ByteBuffer body = body();
+        int transaction = body.getInt();
+        return body.getInt() == transaction;
+    }
+
+    /** The Commit that a Stream Commit stands for. */
+    Frame asCommit() {
+        Frame commit = withoutXid();
+        commit.bytes[HEADER_BYTES] = 'C';
+        return commit;
+    }
+
+    /** The Begin that goes with that. */
+    Frame asBegin() {
+        ByteBuffer body = body();
+        int xid = body.getInt();
+        body.get();
+        long start = body.getLong();
+        body.getLong();
+        return new Frame(ByteBuffer.allocate(HEADER_BYTES + 1 + 2 * Long.BYTES + Integer.BYTES)
+                .put(bytes, 0, HEADER_BYTES)
+                .put((byte) 'B')
+                .putLong(start)
+                .putLong(body.getLong())
+                .putInt(xid)
+                .array());
+    }
+
+    /** A transaction begins here only once it has committed, so its start says where and when it did. */
     record Begun(long commitStart, long micros, int xid) {
         static final Begun NONE = new Begun(0, 0, 0);
     }

@@ -54,6 +54,14 @@ final class FrameQueue {
         return new Frame(bytes);
     }
 
+    void clear() {
+        blocks.forEach(spill::drop);
+        blocks.clear();
+        last.reset();
+        first = ByteBuffer.allocate(0);
+        removed = added;
+    }
+
     private byte[] takeLast() {
         byte[] block = last.toByteArray();
         last = new ByteArrayOutputStream();

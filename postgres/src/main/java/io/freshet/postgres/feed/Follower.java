@@ -82,8 +82,8 @@ final class Follower {
         bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
-        ChangeStream.Job job =
-                new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing, sessions, server, bench::newFile);
+        ChangeStream.Job job = new ChangeStream.Job(
+                overlap, bench.outbox(), bench.log()::standing, sessions, server, bench::newFile, bench.streaming());
         try (ChangeStream stream = new ChangeStream(reading, bench.slot(), source.publication(), job)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             Slot.State slot = bench.slot()

@@ -11,6 +11,7 @@ import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.decode.Streaming;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;
@@ -104,6 +105,7 @@ public final class PostgresFeeder implements Feeder {
                 mark,
                 log,
                 new Outbox(),
+                new Streaming(),
                 servers,
                 hastener,
                 new CatalogSync(source, controller),

@@ -3,6 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.decode.Streaming;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -25,6 +26,7 @@ record Workbench(
         LeaderMark mark,
         LogWriter log,
         Outbox outbox,
+        Streaming streaming,
         Servers servers,
         Hastener hastener,
         CatalogSync catalog,

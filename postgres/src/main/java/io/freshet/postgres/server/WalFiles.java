@@ -1,6 +1,7 @@
 package io.freshet.postgres.server;
 
 import io.freshet.connect.api.Mark;
+import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -20,13 +21,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
 
-/**
- * Looks for records in a server's own log files, as a physical standby would read them. That needs no slot.
- *
- * @param session opened for replication, on a server whose log is past what is asked for; it serves one question
- * @param timeline the one on which the server's history passed there
- */
-public record WalFiles(Session session, int timeline) {
+/** Looks for records in a server's own log files, as a physical standby would read them. That needs no slot. */
+public final class WalFiles {
     private static final int DATA_HEADER_BYTES = 25;
     private static final int RECORD_HEADER_BYTES = 24;
     // The kind of a record is in the third word of its header: its operation, and then whose it is.
@@ -36,6 +32,9 @@ public record WalFiles(Session session, int timeline) {
 
     /** More than a transaction's id, the longest name of a prepared one, and its end. */
     private static final int RECENT_BYTES = 256;
+
+    /** A standby's report that confirms no position. */
+    private static final byte[] STILL_HERE = Arrays.copyOf(new byte[] {'r'}, 34);
 
     /** One that is running. A prepared one has a name, as the server stores it. */
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
@@ -70,6 +69,24 @@ public record WalFiles(Session session, int timeline) {
 
     private interface Bytes {
         void accept(long position, byte next);
+    }
+
+    private final Session session;
+    private final int timeline;
+    private WalPages pages = new WalPages(1, 1);
+    private @Nullable CopyDual copy;
+    private ByteBuffer unread = ByteBuffer.allocate(0);
+    private long reached;
+
+    /**
+     * Each question must start where the last one ended, or later.
+     *
+     * @param session opened for replication, on a server whose log is past what is asked for; it serves nothing else afterwards
+     * @param timeline the one on which the server's history passed there
+     */
+    public WalFiles(Session session, int timeline) {
+        this.session = session;
+        this.timeline = timeline;
     }
 
     public Finding find(Mark commit) throws SQLException {
@@ -193,21 +210,29 @@ public record WalFiles(Session session, int timeline) {
 
     /** Gives the records' bytes, without the pages' headers, for as long as the next position is wanted. */
     private void read(long start, LongPredicate wanted, Bytes reader) throws SQLException {
-        WalPages pages = WalPages.of(session);
-        CopyDual copy =
-                session.copies().copyDual("START_REPLICATION PHYSICAL " + Session.lsn(start) + " TIMELINE " + timeline);
-        for (long position = start; wanted.test(position); ) {
+        if (copy == null) {
+            pages = WalPages.of(session);
+            copy = session.copies()
+                    .copyDual("START_REPLICATION PHYSICAL " + Session.lsn(start) + " TIMELINE " + timeline);
+            reached = start;
+        }
+        Check.that(start >= reached, "the log has been read past position %d", start);
+        copy.writeToCopy(STILL_HERE, 0, STILL_HERE.length);
+        copy.flushCopy();
+        while (reached < start || wanted.test(reached)) {
+            if (unread.hasRemaining()) {
+                byte next = unread.get();
+                if (reached >= start && !pages.isInHeader(reached)) {
+                    reader.accept(reached, next);
+                }
+                reached++;
+                continue;
+            }
             byte[] frame = copy.readFromCopy();
             if (frame == null) {
-                throw new SQLException("the timeline ends at position " + position);
+                throw new SQLException("the timeline ends at position " + reached);
             }
-            for (int i = DATA_HEADER_BYTES;
-                    frame[0] == 'w' && i < frame.length && wanted.test(position);
-                    i++, position++) {
-                if (!pages.isInHeader(position)) {
-                    reader.accept(position, frame[i]);
-                }
-            }
+            unread = ByteBuffer.wrap(frame).position(frame[0] == 'w' ? DATA_HEADER_BYTES : frame.length);
         }
     }
 }
