@@ -6,13 +6,13 @@ builds=${tools:?}/builds
 
 source_hash() (
   cd "${root:?}" &&
-    { cat "$JAVA_HOME/release" && find pom.xml ./*/pom.xml ./*/src/main lumen chorus scripts -type f -print0 |
+    { cat "$JAVA_HOME/release" && find pom.xml ./*/pom.xml ./*/src/main lumen chorus scripts/*.sh -type f -print0 |
       LC_ALL=C sort -z | xargs -0 sha1sum; } | sha1sum | cut -c1-12
 )
 
-# Sets $lib to the folder of an up-to-date build.
+# Sets $lib to the folder of an up-to-date build, or of the one whose hash is in FRESHET_BUILD.
 need_build() {
-  lib=$builds/$(source_hash)
+  lib=$builds/${FRESHET_BUILD:-$(source_hash)}
   [[ -e $lib/complete ]] && return
   need_maven
   locked build build || exit

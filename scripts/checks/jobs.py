@@ -9,7 +9,7 @@ from multiprocessing.connection import Connection, wait
 from pathlib import Path
 
 import project
-from kinds import CLUSTER, CORES, SPARE, Kind, kind_of
+from kinds import CORES, SPARE, Kind, kind_of
 from project import ROOT, TestClass
 from supervisor import SCRATCH, Ending, supervise
 
@@ -48,7 +48,7 @@ def test_jobs(classes: list[TestClass], seconds: dict[str, int], options: list[s
     groups, latest = [], {}
     for each in sorted(classes, key=lambda each: each.name):
         kind = kind_of(each.name)
-        key = (each.module, kind, each.name.rpartition(".")[0] if kind is CLUSTER else None)
+        key = (each.module, kind, each.name.rpartition(".")[0] if kind.has_cluster else None)
         if length([each]) > SECONDS_A_JVM / 2:
             groups.append([each])
         elif key in latest and length([*latest[key], each]) <= SECONDS_A_JVM:

@@ -27,9 +27,9 @@ class Pool:
 
 
 # Whatever has limits on the wall clock is promised more cores than it uses on average.
-TIMED = Pool(CORES, 0.65 * machine_gigabytes(), niceness=0)
-# Whatever has none gets the cycles that are left over.
-SPARE = Pool(0.75 * CORES, 0.25 * machine_gigabytes(), niceness=19)
+TIMED = Pool(CORES, 0.55 * machine_gigabytes(), niceness=0)
+# Simulations have none, and get the cycles that are left over.
+SPARE = Pool(CORES, 0.35 * machine_gigabytes(), niceness=19)
 
 
 @dataclass(frozen=True)
@@ -37,6 +37,7 @@ class Kind:
     pool: Pool
     cores: int
     gigabytes: int
+    has_cluster: bool = False
 
     @property
     def share(self) -> float:
@@ -44,10 +45,11 @@ class Kind:
 
 
 MODULE = Kind(TIMED, cores=3, gigabytes=4)
-CLUSTER = Kind(TIMED, cores=5, gigabytes=12)
-POWER_LOSS = Kind(TIMED, cores=9, gigabytes=20)
+CLUSTER = Kind(TIMED, cores=5, gigabytes=10, has_cluster=True)
+LOADED_CLUSTER = Kind(TIMED, cores=8, gigabytes=14, has_cluster=True)
+POWER_LOSS = Kind(TIMED, cores=9, gigabytes=15)
 WHOLE_POOL = Kind(TIMED, cores=CORES, gigabytes=0)
-LINT = Kind(SPARE, cores=4, gigabytes=6)
+LINT = Kind(TIMED, cores=4, gigabytes=6)
 SIMULATION = Kind(SPARE, cores=4, gigabytes=6)
 MANY_SEEDS = Kind(SPARE, cores=max(2, CORES // 2), gigabytes=max(6, CORES // 2))
 
@@ -60,8 +62,13 @@ BY_CLASS = (
     ("e2e.simulation.RebalancingSimulationTest", MANY_SEEDS),
     ("e2e.simulation.SessionsSimulationTest", MANY_SEEDS),
     ("e2e.*SimulationTest", SIMULATION),
+    ("e2e.client.MemoryTest", LOADED_CLUSTER),
+    ("e2e.client.PausedGatewayTest", LOADED_CLUSTER),
+    ("e2e.commands.LumenTest", LOADED_CLUSTER),
+    ("e2e.postgres.PostgresSequencesTest", LOADED_CLUSTER),
+    ("e2e.watch.DemoTest", LOADED_CLUSTER),
+    ("checker.*RunTest", LOADED_CLUSTER),
     ("e2e.*", CLUSTER),
-    ("checker.*RunTest", CLUSTER),
     ("*", MODULE),
 )
 

@@ -10,7 +10,7 @@ import sys
 import jobs
 import project
 from jobs import Job
-from kinds import CLUSTER, CORES, LINT, MANY_SEEDS, POWER_LOSS, WHOLE_POOL, kind_of
+from kinds import CORES, LINT, MANY_SEEDS, MODULE, POWER_LOSS, WHOLE_POOL, kind_of
 from project import ROOT, TestClass
 from report import Report
 from supervisor import can_own_network
@@ -42,7 +42,7 @@ def choose(asked: argparse.Namespace, seconds: dict[str, int], report: Report) -
 
     def is_long(each: TestClass) -> bool:
         kind = kind_of(each.name)
-        most = QUICK_CLUSTER_SECONDS if kind is CLUSTER else QUICK_SECONDS
+        most = QUICK_CLUSTER_SECONDS if kind.has_cluster else QUICK_SECONDS
         return kind is not MANY_SEEDS and seconds.get(each.name, 0) > most
 
     classes = project.test_classes()
@@ -62,7 +62,7 @@ def build(classes: list[TestClass], afresh: bool, properties: list[str]) -> None
         for folder in [jobs.LOGS, ROOT / "target/lint", *(module / "target" for module in project.modules())]:
             shutil.rmtree(folder, ignore_errors=True)
     with contextlib.ExitStack() as meanwhile:
-        if any(kind_of(each.name) is CLUSTER for each in classes):
+        if any(kind_of(each.name).has_cluster for each in classes):
             # Left to the first test that calls it, the launcher would compile under the JVMs that are running.
             subprocess.run([ROOT / "freshet", "--version"], check=True)
             meanwhile.enter_context(subprocess.Popen(SHARE_CLASSES, stdout=subprocess.DEVNULL))
@@ -74,7 +74,10 @@ def other_jobs(quick: bool, seconds: dict[str, int], report: Report) -> list[Job
     heap = f"MAVEN_OPTS={os.environ.get('MAVEN_OPTS', '')} -Xmx{LINT.gigabytes - 1}g"
     lint = ["env", heap, *project.MAVEN, "--threads", str(min(CORES, LINT.cores)), "-Plint"]
     # It goes first, since it is the likeliest to fail.
-    others = [Job("lint", LINT, float("inf"), [*lint, "spotless:check", "test-compile"])]
+    others = [
+        Job("lint", LINT, float("inf"), [*lint, "spotless:check", "test-compile"]),
+        Job("runner", MODULE, 20, [sys.executable, "-B", "scripts/checks/self_test.py"]),
+    ]
     if quick or os.environ.get("FRESHET_CHECK_BUGS") == "no":
         report.left_out.append("as asked, the losses of power: bugs/run --check")
     else:

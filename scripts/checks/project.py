@@ -95,9 +95,13 @@ def java_options(module: Path) -> list[str]:
         value = variable.text.replace("${maven.multiModuleProjectDirectory}", str(ROOT))
         value = value.replace("${project.build.directory}", str(module / "target"))
         options.append(f"-D{variable.tag.partition('}')[2]}={value}")
+    return [*options, "-cp", class_path(module)]
+
+
+def class_path(module: Path) -> str:
     target = module / "target"
-    path = [target / "test-classes", target / "classes", (target / "classpath").read_text()]
-    return [*options, "-cp", ":".join(map(str, [*path, TESTKIT / "target/test-classes"]))]
+    own = [target / "test-classes", target / "classes"]
+    return ":".join(map(str, [*own, (target / "classpath").read_text(), TESTKIT / "target/test-classes"]))
 
 
 def recorded_seconds() -> dict[str, int]:

@@ -4,7 +4,6 @@ import time
 from collections import defaultdict
 
 from jobs import Job
-from project import ROOT
 from supervisor import Ending
 
 LINES_OF_TRACES, LINES_OF_LOG = 150, 60
@@ -44,7 +43,7 @@ class Report:
         if failed:
             traces = [line for line in lines_of(job, "failures") if not line.lstrip().startswith(FRAMEWORK_FRAMES)]
             quote(traces[:LINES_OF_TRACES])
-            print(f"All of its output is in {job.folder.relative_to(ROOT)}")
+            print(f"All of its output is in {job.folder}")
         if whole_log or not job.classes:
             quote(log)
         elif failed:

@@ -64,6 +64,8 @@ def supervise(command: list[str], cwd: Path, folder: Path, niceness: int, patien
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
+            # Linux shares the cores among sessions first, and each node is one.
+            start_new_session=niceness == 0,
         )
 
     def reap() -> None:

@@ -1,0 +1,93 @@
+"""The runner must fail whatever has not passed. These tests give it real JVMs that go wrong in each way."""
+
+import contextlib
+import io
+import os
+import subprocess
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+import jobs
+import project
+from kinds import Kind, Pool
+from project import TESTKIT, TestClass
+from report import Report
+
+GOOD = "@Test void a() {}"
+SAMPLES = {
+    "Passes": GOOD + " @Test @Disabled void b() {}",
+    "Fails": GOOD + ' @Test void b() { assert false : "as planned"; }',
+    "FailsAProperty": "@net.jqwik.api.Property boolean a(@net.jqwik.api.ForAll int n) { return n < 5; }",
+    "FailsAfterAll": GOOD + " @AfterAll static void b() { throw new Error(); }",
+    "Empty": "",
+    "AllSkipped": "@Test void a() { Assumptions.abort(); }",
+    "Exits": "@Test void a() { System.exit(0); }",
+    "OutOfMemory": "@Test void a() { throw new OutOfMemoryError(); }",
+    "DiesLast": "@Test void a() { var r = Runtime.getRuntime(); r.addShutdownHook(new Thread(() -> r.halt(3))); }",
+    "Hangs": "@Test void a() throws Exception { Thread.sleep(Long.MAX_VALUE); }",
+    "LeavesAnOrphan": """@Test void a() throws Exception {
+        new ProcessBuilder("sh", "-c", "setsid sleep 600 & echo $! $TMPDIR").inheritIO().start().waitFor(); }""",
+}
+
+
+class RunnerTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        scratch = tempfile.TemporaryDirectory()
+        cls.addClassCleanup(scratch.cleanup)
+        jobs.LOGS = Path(scratch.name)
+        source = jobs.LOGS / "Samples.java"
+        classes = (f"class {name} {{ {body} }}" for name, body in SAMPLES.items())
+        source.write_text("\n".join(["import org.junit.jupiter.api.*;", *classes]))
+        cls.class_path = ["-cp", f"{project.class_path(TESTKIT)}:{scratch.name}"]
+        subprocess.run([f"{os.environ['JAVA_HOME']}/bin/javac", *cls.class_path, source], check=True)
+
+    def judge(self, *names: str, methods: str = "", **changes) -> Report:
+        job = jobs.test_jvm([TestClass(TESTKIT, name, methods) for name in names], 1, self.class_path)
+        report = Report()
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            for ended in jobs.run([replace(job, **changes)]):
+                report.add(*ended)
+            self.assertEqual(report.conclude(), not report.failures)
+        self.printed = printed.getvalue()
+        return report
+
+    def test_a_skipped_test_is_announced(self):
+        self.judge("Passes")
+        self.assertRegex(self.printed, r"(?s)LEFT OUT: Passes b\(\).*\n1 passed, 0 failed\n$")
+
+    def test_every_class_of_a_jvm_is_judged(self):
+        report = self.judge("Fails", "FailsAProperty", "FailsAfterAll", "Empty", "AllSkipped", "Passes")
+        expected = ["Fails b()", "FailsAProperty a", "FailsAfterAll FailsAfterAll"]
+        self.assertEqual(report.failures, [*expected, "Empty ran no test", "AllSkipped ran no test"])
+        self.assertRegex(self.printed, r"(?s)as planned.*\n3 passed, 5 failed\n$")
+
+    def test_only_the_named_methods_run(self):
+        self.assertEqual(self.judge("Fails", methods="a").failures, [])
+        self.assertEqual(self.judge("Fails", methods="c").failures, ["Fails ran no test"])
+
+    def test_a_jvm_that_exits_quietly_fails_its_remaining_classes(self):
+        self.assertEqual(self.judge("Exits", "Passes").failures, ["Exits did not finish", "Passes did not finish"])
+
+    def test_a_jvm_that_crashes_fails(self):
+        self.assertIn("OutOfMemory did not finish", self.judge("OutOfMemory").failures)
+        self.assertEqual(self.judge("DiesLast").failures, ["the JVM of DiesLast ended with status 3"])
+
+    def test_a_jvm_that_hangs_is_stopped_and_fails(self):
+        self.assertIn("the JVM of Hangs hung: nothing ended for 2 s", self.judge("Hangs", patience=2).failures)
+
+    def test_nothing_outlives_its_job(self):
+        self.assertEqual(self.judge("LeavesAnOrphan").failures, [])
+        pid, scratch = (jobs.LOGS / "LeavesAnOrphan/log").read_text().splitlines()[-1].split()
+        self.assertFalse(Path("/proc", pid).exists() or Path(scratch).exists())
+
+    def test_the_longest_goes_first_and_a_full_pool_makes_the_rest_wait(self):
+        alone = Kind(Pool(2, 8, 0), cores=5, gigabytes=1)
+        planned = [jobs.Job(str(length), alone, length, ["sleep", str(length)]) for length in (0, 0.4, 0.2)]
+        self.assertEqual([job.name for job, _ in jobs.run(planned)], ["0.4", "0.2", "0"])
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")
