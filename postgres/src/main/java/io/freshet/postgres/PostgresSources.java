@@ -232,7 +232,7 @@ public final class PostgresSources {
                         server,
                         session -> {
                             if (session.one(
-                                    "SELECT NOT pg_is_in_recovery() AND " + hold.isInstalled(),
+                                    "SELECT NOT pg_is_in_recovery() AND " + hold.hasTraces(),
                                     row -> row.getBoolean(1))) {
                                 hold.remove(session);
                             }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.freshet.plan.SourceDef;
 import io.freshet.testkit.PostgresPrograms;
 import io.freshet.testkit.PostgresServer;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ class HoldTest {
                         session,
                         "SELECT " + hold.take(),
                         "SELECT " + hold.arm(true),
+                        "SELECT " + hold.schema() + ".remove(NULL)",
                         "DO $$ BEGIN LOCK " + hold.schema() + ".gate IN EXCLUSIVE MODE; END $$");
             }
             session.execute("SET ROLE hold_other");
@@ -100,6 +102,29 @@ class HoldTest {
             assertThat(writeLocksTheGate(session, hold)).isTrue();
             assertThat(session.<Boolean>one("SELECT " + hold.take(), row -> row.getBoolean(1)))
                     .isTrue();
+
+            session.execute("SET ROLE extended_source");
+            hold.remove(session);
+            assertThat(session.all("SELECT FROM pg_trigger UNION ALL SELECT WHERE " + hold.hasTraces(), _ -> true))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void anInstallationThatIsRefusedLeavesNothing() throws Exception {
+        Hold hold = holdFor("refused_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE ROLE refused_source; GRANT CREATE ON DATABASE %s TO refused_source;
+                    CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); GRANT TRIGGER ON t TO refused_source;
+                    CREATE PUBLICATION p FOR TABLE t, u""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
+            Layout layout = Publication.describe(session, "p").layout();
+            for (String obstacle : List.of("SET ROLE refused_source", "RESET ROLE; DROP TABLE u")) {
+                session.execute(obstacle);
+                assertThatThrownBy(() -> hold.install(session, layout)).isInstanceOf(SQLException.class);
+                assertThat(session.all("SELECT FROM pg_trigger UNION ALL SELECT WHERE " + hold.hasTraces(), _ -> true))
+                        .isEmpty();
+            }
         }
     }
 
@@ -134,6 +159,11 @@ class HoldTest {
                     CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t; SET ROLE left_admin""");
             hold.install(session, Publication.describe(session, "p").layout());
             session.execute("RESET ROLE; REASSIGN OWNED BY left_admin TO left_heir; DROP ROLE left_admin");
+            assertThat(writeLocksTheGate(session, hold)).isTrue();
+            assertThat(session.<Boolean>one(
+                            "SET ROLE left_source; SELECT " + hold.take() + "; RESET ROLE", row -> row.getBoolean(1)))
+                    .isTrue();
+            session.execute("DELETE FROM t; ALTER SCHEMA " + hold.schema() + " OWNER TO left_source");
 
             assertThat(writeLocksTheGate(session, hold)).isFalse();
             assertThat(session.<Boolean>one("SELECT " + hold.take(), row -> row.getBoolean(1)))

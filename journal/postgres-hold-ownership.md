@@ -1,0 +1,30 @@
+# Who owns the hold
+
+## The problem
+
+Five bugs had one cause. The hold's functions ran as their installer, and its schema was given to the source's role so that `DROP SOURCE` could remove it. But a function finds the gate by name, which takes the use of the schema. Each fix
+([one](bug-hold-failed-commits-once-its-owner-changed.md), [another](bug-hold-keeps-a-former-owner-from-being-dropped.md)) chose between the two needs, and left three scripts failing:
+`hold-has-no-effect-after-its-owner-changes`, `drop-source-leaves-a-hold-that-it-used-to-remove` and `hold-keeps-a-former-owner-before-postgres-18`.
+
+## Options
+
+Only the last was built.
+
+| Design | |
+| --- | --- |
+| The source's role owns everything | Whoever owns a trigger's function can replace it, and run code as each writer. A role that may only read would get that. |
+| Lock by oid, with no name: `pg_sequence_last_value` keeps a weak lock on its sequence | Any role could take that lock, and the strong one needs `ALTER SEQUENCE`, which writes to the catalog. |
+| Grant the use of the schema to the installer | A grant doesn't follow `REASSIGN OWNED`, and keeps its role from being dropped. |
+| **The installer owns everything, and the source's role removes it through a function that runs as the owner** | Ownership moves as one. |
+
+On 16 and 17, `pg_dump` reads a sequence by name, so every table's owner had a grant on the schema. The sequence now has a second schema there, open to all. Triggers refer to it by oid, so `INSTALL HOLD` can move an existing one.
+
+## An installation that fails
+
+The hold counted as installed once `take()` existed, and that was made before the triggers. A role with `CREATE` and without `TRIGGER` got an error, and left `hold = true` with nothing held.
+Now the privileges are checked first, `take()` comes last, and a first installation that fails removes what it made.
+
+## What is left
+
+A superuser may extend another role's hold to a table on which that role has no `TRIGGER`. That function stays the superuser's. If it then passes to a third role, that table's commits go on without the hold.
+A gate of release 0.2.0 is a table, and keeps its grants until `REMOVE HOLD`.
