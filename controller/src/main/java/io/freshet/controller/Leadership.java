@@ -197,7 +197,7 @@ final class Leadership {
             case ControllerCalls.FindMoment(Frontier frontier) ->
                 reply.accept(new ControllerCalls.FoundMoment(state.moments().lastAt(frontier)));
             case ControllerCalls.TakeMoment _ ->
-                finder.takeFresh(moment -> {
+                finder.takeForReader(moment -> {
                     schedules.markAwaited(moment);
                     reply.accept(new ControllerCalls.FreshMoment(
                             moment,

@@ -69,6 +69,7 @@ public final class MomentFinder {
     private final HoldTurns holds;
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
+    private final ReaderRate readers = new ReaderRate();
     private final Pacing pacing;
     private final Timer ticker;
     private final LongConsumer delays;
@@ -103,6 +104,16 @@ public final class MomentFinder {
         sources.stream().filter(source -> source.name().equals(name)).forEach(Source::drop);
         sources.removeIf(Source::isDropped);
         loggedAt.remove(name);
+    }
+
+    /** Does as {@link #takeFresh}, but while readers come often and sources commit, it waits for the next regular moment. */
+    public void takeForReader(Consumer<Moment> callback) {
+        long now = tickMicros.getAsLong();
+        if (readers.isLone(now) || now - movedAtMicros > IDLE_INTERVAL_MICROS) {
+            takeFresh(callback);
+        } else {
+            requests.add(new Request(now + 1, callback));
+        }
     }
 
     /** Gives a logged moment that was taken after this call, and is behind no other. */

@@ -8,6 +8,8 @@ import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -144,6 +146,32 @@ class MomentFinderTest {
         Moment moment = simulation.await(done -> env.execute(() -> finder.takeFresh(done)));
         assertThat(moment.frontier().withoutTime().sources()).isEqualTo(ALL);
         assertThat(moment.frontier().covers(before)).isTrue();
+    }
+
+    @Test
+    void frequentReadersShareTheRegularMomentsAndALoneOneDoesNotWait() {
+        start(6);
+        simulation.runFor(Duration.ofSeconds(1));
+        int before = stepsOf("a");
+        assertThat(longestWaitOfReaders(1500, Duration.ofMillis(6))).isLessThan(Duration.ofMillis(60));
+        assertThat(stepsOf("a") - before).as("moments in 10 s").isLessThan(415);
+        assertThat(longestWaitOfReaders(50, Duration.ofMillis(131))).isLessThan(Duration.ofMillis(12));
+    }
+
+    private Duration longestWaitOfReaders(int count, Duration gap) {
+        List<Duration> waits = new ArrayList<>();
+        for (int reader = 0; reader < count; reader++) {
+            Frontier committed = Frontier.of("b", sources.get("b").head());
+            Duration asked = simulation.elapsed();
+            env.execute(() -> finder.takeForReader(moment -> {
+                assertThat(moment.frontier().covers(committed)).isTrue();
+                waits.add(simulation.elapsed().minus(asked));
+            }));
+            simulation.runFor(gap);
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(waits).hasSize(count);
+        return Collections.max(waits);
     }
 
     @Test
