@@ -114,7 +114,12 @@ public final class Setup {
                 .copyIn(
                         "COPY " + table + " FROM STDIN",
                         new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8)));
-        return Frontier.parse(Objects.requireNonNullElse(postgres.getParameterStatus("freshet.last_commit"), ""));
+        return lastCommit(connection);
+    }
+
+    static Frontier lastCommit(Connection connection) throws SQLException {
+        return Frontier.parse(Objects.requireNonNullElse(
+                connection.unwrap(PGConnection.class).getParameterStatus("freshet.last_commit"), ""));
     }
 
     /** Those of these views that are still being built, each with what it waits for. */

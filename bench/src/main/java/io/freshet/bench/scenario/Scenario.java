@@ -3,6 +3,7 @@ package io.freshet.bench.scenario;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Gateways;
+import io.freshet.bench.traffic.BatchChange;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -20,6 +21,10 @@ import java.util.stream.IntStream;
 public enum Scenario {
     STEADY,
     BULK_LOAD,
+    /** A million shipments are loaded, and then one statement changes them all. */
+    BULK_UPDATE,
+    /** The same, but it deletes them. */
+    BULK_DELETE,
     ZOMBIE,
     PARTITION,
     /** The three above at once. */
@@ -64,6 +69,8 @@ public enum Scenario {
     public boolean needsLumen() {
         return changesTheCatalog()
                 || this == BULK_LOAD
+                || this == BULK_UPDATE
+                || this == BULK_DELETE
                 || this == PARTITION
                 || this == THREE_FAILURES
                 || this == HOT_ROW
@@ -73,7 +80,7 @@ public enum Scenario {
 
     public boolean injectsFaults() {
         return !changesTheCatalog()
-                && !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT)
+                && !EnumSet.of(STEADY, BULK_UPDATE, BULK_DELETE, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT)
                         .contains(this);
     }
 
@@ -121,6 +128,8 @@ public enum Scenario {
         switch (this) {
             case STEADY -> {}
             case BULK_LOAD -> Scripts.bulkLoad(stage);
+            case BULK_UPDATE -> Scripts.bulkChange(stage, BatchChange.UPDATE);
+            case BULK_DELETE -> Scripts.bulkChange(stage, BatchChange.DELETE);
             case ZOMBIE -> Scripts.zombie(stage);
             case PARTITION -> Scripts.partition(stage);
             case THREE_FAILURES -> Scripts.threeFailures(stage);

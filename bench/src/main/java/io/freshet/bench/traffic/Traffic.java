@@ -91,4 +91,14 @@ public final class Traffic implements Commits {
     public synchronized Commit bookShipments(int count) {
         return Commit.of(orders.bookMany(count));
     }
+
+    /** Such inserts for a {@link BatchChange}. Acknowledge only that, so that the rows stay locked until then. */
+    public synchronized Commit bookBatch(int count) {
+        return shipments.markAsBatch(orders.bookMany(count));
+    }
+
+    /** What the statement will do to the rows that {@link #bookBatch} gave. */
+    public synchronized Commit change(Commit batch, BatchChange how) {
+        return shipments.change(batch, how);
+    }
 }
