@@ -15,14 +15,18 @@ import io.freshet.store.ViewRef;
 import io.freshet.store.publish.Publisher;
 import io.freshet.store.publish.PublisherStatus;
 import io.freshet.store.publish.RangeOutput;
+import io.freshet.store.rows.Batches;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Runs the oracle's views on two key ranges, through a real publisher, and rebuilds the run when that asks for it. */
 final class FakeWorker implements Node {
+    static final int PASSES = 20;
     private static final int RANGES = 2;
     private static final SqlError ERROR = new SqlError(SqlState.DIVISION_BY_ZERO, "division by zero");
 
@@ -36,6 +40,9 @@ final class FakeWorker implements Node {
     private boolean corruptNextStep;
     private boolean inventNextStep;
     private boolean computing = true;
+    private final Deque<Runnable> passes = new ArrayDeque<>();
+    private Duration passTime = Duration.ZERO;
+    private boolean late;
     private Duration stepTime = Duration.ZERO;
     private long nextStepNanos;
 
@@ -85,6 +92,16 @@ final class FakeWorker implements Node {
         stepTime = time;
     }
 
+    /** From now on a big step takes many passes, whose output has rows and errors that no moment has. */
+    void streamBigSteps(Duration eachPass, boolean saysLate) {
+        passTime = eachPass;
+        late = saysLate;
+    }
+
+    int passesLeft() {
+        return passes.size();
+    }
+
     void prefer(long newRank) {
         env.execute(() -> publisher.prefer(newRank));
     }
@@ -96,6 +113,7 @@ final class FakeWorker implements Node {
 
     private void build() {
         computed = null;
+        passes.clear();
         long run = cluster.sim.random().nextLong();
         publisher = new Publisher(env, run, views.stream().map(ViewRef::of).toList(), RANGES, this::work);
         if (rank > 0) {
@@ -110,19 +128,58 @@ final class FakeWorker implements Node {
             build();
         }
         while (computing && publisher.hasRoom() && env.nanoTime() - nextStepNanos >= 0) {
+            if (!passes.isEmpty()) {
+                nextStepNanos = env.nanoTime() + passTime.toNanos();
+                passes.remove().run();
+                continue;
+            }
             Moment next = computed == null ? cluster.latest() : cluster.after(computed);
             if (next == null) {
                 return;
             }
             nextStepNanos = env.nanoTime() + stepTime.toNanos();
-            for (int range = RANGES - 1; range >= 0; range--) {
-                for (ViewDef view : views) {
-                    publisher.offer(range, new RangeOutput(next, List.of(changes(view, range, next)), false));
-                }
-                publisher.offer(range, new RangeOutput(next, List.of(), true));
+            if (computed != null
+                    && passTime.isPositive()
+                    && changes(views.getLast(), 0, next).rows().byteSize() > Batches.PIECE_BYTES) {
+                planPasses(next);
+            } else {
+                deliver(next);
             }
-            computed = next;
         }
+    }
+
+    private void planPasses(Moment next) {
+        ViewDef view = views.getLast();
+        for (long diff : new long[] {1, -1}) {
+            for (int pass = 0; pass < PASSES / 2; pass++) {
+                RowBatch.Builder rows = RowBatch.builder();
+                for (int row = 0; row < 20; row++) {
+                    rows.add(
+                            row % 2 == 0 ? diff : -diff,
+                            Oracle.encode(view, new Row(row % Oracle.KEYS, -1 - row, pass)));
+                }
+                RowBatch error = RowBatch.builder()
+                        .add(diff, new RowBuilder().addError(ERROR))
+                        .build();
+                RangeOutput piece = new RangeOutput(
+                        next, List.of(new RangeOutput.ViewChanges(view.id(), rows.build(), error)), false);
+                passes.add(() -> {
+                    publisher.offer(diff > 0 ? 0 : 1, piece);
+                    publisher.announce(computed.seq(), next.seq(), late);
+                });
+            }
+        }
+        passes.add(() -> deliver(next));
+    }
+
+    private void deliver(Moment next) {
+        for (int range = RANGES - 1; range >= 0; range--) {
+            for (ViewDef view : views) {
+                publisher.offer(range, new RangeOutput(next, List.of(changes(view, range, next)), false));
+            }
+            publisher.offer(range, new RangeOutput(next, List.of(), true));
+        }
+        computed = next;
     }
 
     private RangeOutput.ViewChanges changes(ViewDef view, int range, Moment to) {

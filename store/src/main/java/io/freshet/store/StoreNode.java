@@ -36,6 +36,7 @@ public final class StoreNode implements Node {
     private final History.Limits limits;
     private final Machine machine = new Machine();
     private final Counter steps;
+    private final Counter stagedPieces;
     private final List<String> restoreMarks;
     private final ReplicatedGroup<Result> group;
     private Shard shard;
@@ -45,6 +46,7 @@ public final class StoreNode implements Node {
         this.env = env;
         this.limits = History.Limits.of(env.config());
         this.steps = env.metrics().counter("freshet.store.steps");
+        this.stagedPieces = env.metrics().counter("freshet.store.staged.pieces");
         InheritedFolder.emptyIfCramped(env);
         RestoreMarks.forkHistory(env.disk());
         this.restoreMarks = RestoreMarks.read(env.disk());
@@ -152,6 +154,14 @@ public final class StoreNode implements Node {
             steps.increment();
             if (leadership != null) {
                 leadership.onStep(step, unkept);
+            }
+        }
+
+        @Override
+        public void onStaged(Collection<StoredView> views) {
+            stagedPieces.increment();
+            if (leadership != null) {
+                leadership.onStaged(views);
             }
         }
 

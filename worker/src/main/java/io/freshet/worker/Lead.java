@@ -98,7 +98,7 @@ final class Lead {
         List<Moment> released = new ArrayList<>();
         boolean standsBy =
                 rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
-        boolean paced = phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
+        boolean paced = phase == Phase.READY && pace.isSlow() && publisher.leapLimit(0) == Long.MAX_VALUE;
         for (int room = (paced || length.isLong() ? SLOW_WINDOW : WINDOW) - mostOwed();
                 room > 0 && !backlog.isEmpty();
                 room--) {
@@ -131,7 +131,7 @@ final class Lead {
         PublisherStatus status = publisher.status();
         return status.storeVersion() > start.seq()
                 && status.rebuildReason() == null
-                && !nextIsWithin(publisher.leapLimit());
+                && !nextIsWithin(publisher.leapLimit(0));
     }
 
     /** Whether the oldest moment is still the holder's to publish. If so, the run wakes when it no longer is. */
@@ -152,7 +152,7 @@ final class Lead {
 
     /** Nobody will ask a standby for versions that the stores have, so one step does for all of them. */
     private Moment leapOverPublished() {
-        long published = publisher.leapLimit();
+        long published = publisher.leapLimit(0);
         Pending end = backlog.remove();
         for (int taken = 1; taken < length.leap() && nextIsWithin(published); taken++) {
             end = backlog.remove();
@@ -171,7 +171,7 @@ final class Lead {
         long bound = backlog.size() < leap
                 ? Long.MAX_VALUE
                 : Math.ceilDiv(end.moment().seq(), leap) * leap;
-        long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(), bound);
+        long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(0), bound);
         while (!end.awaited() && nextIsWithin(limit)) {
             end = backlog.remove();
         }

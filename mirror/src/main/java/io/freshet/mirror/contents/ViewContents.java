@@ -14,10 +14,13 @@ import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,9 @@ public final class ViewContents implements Spillable.Owner {
     private final DeclaredIndexes declared = new DeclaredIndexes();
     /** Changes that no index has yet. Indexing them in bulk touches each bucket less often, and delays no delivery. */
     private final List<RowBatch> recent = new ArrayList<>();
+
+    /** What is left to index of a big step. */
+    private final Deque<RowBatch> unindexed = new ArrayDeque<>();
 
     private long recentBytes;
     private boolean spills;
@@ -119,6 +125,22 @@ public final class ViewContents implements Spillable.Owner {
         }
     }
 
+    /**
+     * Adds a big step, and indexes it between other events. Until that is done only {@link #candidates} may be asked for rows.
+     *
+     * @param onBatch told the size of each batch that has been indexed
+     */
+    public void addGradually(List<RowBatch> changes, LongConsumer onBatch, Runnable done) {
+        changes.forEach(batch -> unindexed.add(takeErrors(batch)));
+        fill(
+                batch -> {
+                    index(List.of(batch));
+                    onBatch.accept(batch.byteSize());
+                },
+                unindexed::poll,
+                done);
+    }
+
     /** One of the errors that the view's query gives, or null if it gives rows. */
     public @Nullable SqlError error() {
         RowBatch some = errors.byteSize() == 0 ? null : errors.snapshot().next();
@@ -139,7 +161,9 @@ public final class ViewContents implements Spillable.Owner {
     /** Changes that add up to the errors and at least the rows that pass the filter. */
     public Changes candidates(Filter filter) {
         Use use = filter.keyColumns().isEmpty() ? null : find(filter.keyColumns());
-        Changes others = Changes.of(List.copyOf(recent)).plus(errors());
+        Changes others = Changes.of(List.copyOf(recent))
+                .plus(Changes.of(List.copyOf(unindexed)))
+                .plus(errors());
         if (use == null || !use.complete) {
             return indexes.getFirst().index.all().plus(others);
         }
@@ -201,12 +225,16 @@ public final class ViewContents implements Spillable.Owner {
     }
 
     private void indexRecent() {
-        recent.forEach(declared::add);
-        for (Use use : indexes) {
-            recent.forEach(changes -> use.index.add(changes, false));
-        }
+        index(recent);
         recent.clear();
         recentBytes = 0;
+    }
+
+    private void index(List<RowBatch> batches) {
+        batches.forEach(declared::add);
+        for (Use use : indexes) {
+            batches.forEach(changes -> use.index.add(changes, false));
+        }
     }
 
     /** Keeps the batch's errors, and returns the rest. */

@@ -200,6 +200,8 @@ public final class ShardFeed {
             case Feed.Reset reset -> view.onReset(reset.byteSize(), reset.tombstones());
             case Feed.Piece piece -> view.onPiece(piece.rows());
             case Feed.Advance advance -> view.onAdvance(advance.moment());
+            case Feed.Part part -> view.onPart(part.index(), part.rows());
+            case Feed.Sum sum -> view.onSum(sum.moment());
             case Feed.Live live -> resume(view, live.token());
             case Feed.Closed _ -> view.onClosed();
             case Feed.Dropped _ -> forget(view.ref().id());
@@ -214,6 +216,7 @@ public final class ShardFeed {
             tokens.put(view, token);
             riders.computeIfAbsent(token, _ -> new LinkedHashSet<>()).add(view);
         }
+        view.abandonStreamedStep();
         view.setLive(true);
     }
 

@@ -82,8 +82,8 @@ public sealed interface Command {
      *
      * @param replace whether the pieces are whole contents, for the views that are empty or older than {@code to}
      * @param index the piece's place, from 0
-     * @param count how many pieces the step has
-     * @param repeats whether a row may come more than once, so that the store must add them up; null in format 2
+     * @param count how many pieces the step has, or {@link #UNCOUNTED}
+     * @param repeats whether a row may come more than once, also with counts that cancel out; null in format 2
      * @param corrects whether to note it if a fill gives a view other rows at the frontier that it has; null before format 4
      */
     @Tag(4)
@@ -98,6 +98,9 @@ public sealed interface Command {
             @Nullable Boolean repeats,
             @Nullable Boolean corrects)
             implements Leased {
+        /** The count of a piece that is sent while its step is still being computed. */
+        public static final int UNCOUNTED = 0;
+
         public Apply(
                 FencingToken token,
                 long from,

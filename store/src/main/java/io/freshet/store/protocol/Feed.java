@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A followed view is either <em>live</em> or catching up. A live view gets each {@link Step} of its lease as it is
  * applied, so when {@link Confirmed} arrives, every live view is current. Snapshots, big deltas and missed steps travel
  * as {@link Bulk} under a small window, between the steps of the live views, until the view is live again.
+ *
+ * <p>The pieces of a big step are sent as the shard stages them, while the view stays live at its old version.
  */
 public final class Feed {
-    public static final Protocol<Request, Event> PROTOCOL = Protocol.of("store.feed", 1, Request.class, Event.class);
+    public static final Protocol<Request, Event> PROTOCOL = Protocol.of("store.feed", 2, Request.class, Event.class);
 
     private Feed() {}
 
@@ -46,6 +48,10 @@ public final class Feed {
     /** One {@link Bulk} has been dealt with. */
     @Tag(5)
     public record Consumed() implements Request {}
+
+    /** The view's {@link Sum} has been dealt with. */
+    @Tag(6)
+    public record Summed(int handle) implements Request {}
 
     public sealed interface Event {}
 
@@ -82,6 +88,18 @@ public final class Feed {
     /** The pieces since the last advance lead to this moment. */
     @Tag(3)
     public record Advance(int handle, Moment moment) implements Item {}
+
+    /**
+     * Part of a step that may never be applied. Its rows may be cancelled by other parts, so no reader may see them.
+     *
+     * @param index its place, from 0. The first part, like {@link Live}, voids any earlier ones.
+     */
+    @Tag(10)
+    public record Part(int handle, int index, RowBatch rows) implements Item {}
+
+    /** The sum of the parts leads to this moment. No later step of the view is sent before {@link Summed}. */
+    @Tag(11)
+    public record Sum(int handle, Moment moment) implements Item {}
 
     /** The view is current, and moves with the steps of this token, or with none if it is null. */
     @Tag(4)

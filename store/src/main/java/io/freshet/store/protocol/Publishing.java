@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The conversation between a publisher and a shard's leader. */
 public final class Publishing {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("store.publish", 2, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("store.publish", 3, Request.class, Reply.class);
 
     private Publishing() {}
 
@@ -19,6 +19,15 @@ public final class Publishing {
 
     @Tag(2)
     public record Submit(long id, Command command) implements Request {}
+
+    /**
+     * The holder is at work on the step between these versions. It says so again and again while that takes long. It is passed on
+     * to other runs, and is never logged.
+     *
+     * @param late whether it is still computing, and too slowly for a standby to leave the step to it
+     */
+    @Tag(3)
+    public record Announce(FencingToken token, long from, long to, boolean late) implements Request {}
 
     public sealed interface Reply {}
 
@@ -35,8 +44,12 @@ public final class Publishing {
     @Tag(2)
     public record Report(@Nullable List<long[]> cohorts, List<Standing> standings) implements Reply {}
 
-    /** A cohort's version, and its lease unless it is free. */
-    public record Standing(long version, @Nullable Holder holder) {}
+    /** A cohort's version, its lease unless it is free, and its next step if that has been announced. */
+    public record Standing(
+            long version, @Nullable Holder holder, @Nullable LongStep next) {}
+
+    /** The last {@link Announce} under a lease, and how many there have been. */
+    public record LongStep(long from, long to, boolean late, long announcements) {}
 
     /**
      * A lease as others see it.

@@ -6,20 +6,26 @@ import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;
+import io.freshet.store.protocol.Publishing;
 import io.freshet.store.rows.RowDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Publishes one run's output to the stores. It starts as a standby. */
 public final class Publisher {
+    public static final Duration ANNOUNCING_PERIOD = TakeoverPolicy.TICK;
+
     private final Env env;
     private final Runnable onRoom;
     private final List<ShardPublisher> shards = new ArrayList<>();
@@ -92,7 +98,7 @@ public final class Publisher {
 
     /** False while too much waits for the stores. Finish the step in hand, but start no other. */
     public boolean hasRoom() {
-        return !assembler.isBusy() && shards.stream().allMatch(ShardPublisher::hasRoom);
+        return shards.stream().allMatch(ShardPublisher::hasRoom);
     }
 
     /**
@@ -124,11 +130,33 @@ public final class Publisher {
     }
 
     /**
-     * The furthest version to which one step may leap over other moments. A run needs a step that starts wherever a
-     * store may stop, so it leaps only over versions that the stores have passed, or that no other run will publish.
+     * The furthest version to which one step from this one may leap over other moments. A run needs a step that starts wherever a
+     * store may stop, so it leaps only over versions that the stores have passed, that their holder leaps over too, or that no other run will publish.
      */
-    public long leapLimit() {
-        return shards.stream().mapToLong(ShardPublisher::leapLimit).min().orElse(Long.MAX_VALUE);
+    public long leapLimit(long from) {
+        return shards.stream().mapToLong(shard -> shard.leapLimit(from)).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Whether the step to this version is still to be applied under one of its leases. */
+    public boolean owes(long version) {
+        return shards.stream().anyMatch(shard -> shard.owes(version));
+    }
+
+    /** Tells the standbys of a step that takes long. Call it every {@link #ANNOUNCING_PERIOD} until the step is no longer {@linkplain #owes owed}. */
+    public void announce(long from, long to, boolean late) {
+        shards.forEach(shard -> shard.announce(from, to, late));
+    }
+
+    /** The oldest long step that the holder is at work on in good time, if there is one. */
+    public Optional<Publishing.LongStep> holdersStep() {
+        return shards.stream()
+                .flatMap(ShardPublisher::timelySteps)
+                .min(Comparator.comparingLong(Publishing.LongStep::from));
+    }
+
+    /** Says whether the holder has had ample time for the steps that are offered next, so that it needn't be waited for again. */
+    public void setHolderOverdue(boolean isOverdue) {
+        shards.forEach(shard -> shard.setHolderOverdue(isOverdue));
     }
 
     /** Whether some of the views have lost their holder, so that a standby should hurry. */
@@ -194,7 +222,7 @@ public final class Publisher {
         return true;
     }
 
-    private void publish(ComputedStep step) {
+    private void publish(StepPart step) {
         step.digests().forEach((view, digest) -> computed.merge(view, digest, RowDigest::plus));
         if (resumes && step.isFill()) {
             shards.forEach(shard -> shard.resume(step));

@@ -8,7 +8,7 @@ import java.util.List;
  * One piece of what a key range computed for one step. A range's first step is its fill: its whole contents.
  *
  * @param moment where the step ends, restricted to the run's sources
- * @param changes only the views that changed. A run's only range gives each row of a view once in a step.
+ * @param changes only the views that changed. Each batch has a row once, but another batch of the step may repeat or cancel it.
  * @param last whether this ends the range's share of the step
  * @param evicted views that the range has given up on. The run must not publish this step of them, or any later one.
  */

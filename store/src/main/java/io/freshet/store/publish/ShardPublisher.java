@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,11 +75,11 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         return shard;
     }
 
-    void add(ComputedStep whole) {
+    void add(StepPart whole) {
         if (!takesSteps()) {
             return;
         }
-        ComputedStep step = whole.only(standings.views()::contains);
+        StepPart step = whole.only(standings.views()::contains);
         backlog.add(step, policy.now());
 
         compareContents();
@@ -87,7 +88,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     }
 
     /** Takes the first step of a run that has no fill. */
-    void resume(ComputedStep first) {
+    void resume(StepPart first) {
         backlog.startAt(first.to().seq());
         advance();
     }
@@ -140,12 +141,40 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         return backlog.hasRoom() || rebuildReason != null || standings.views().isEmpty();
     }
 
-    long leapLimit() {
+    long leapLimit(long from) {
         int views = standings.views().size();
         if (views == 0 || (tenure != null && tenure.views().size() == views && tenure.hasReachedEveryView())) {
             return Long.MAX_VALUE;
         }
-        return standings.isComplete() ? standings.oldestVersion() : 0;
+        return standings.isComplete()
+                ? standings.cohorts().stream()
+                        .mapToLong(cohort -> cohort.leapLimit(from))
+                        .min()
+                        .orElse(0)
+                : 0;
+    }
+
+    /** Whether it holds a lease under which the step to this version is still to be applied. */
+    boolean owes(long version) {
+        return tenure != null && tenure.applied() < version;
+    }
+
+    void announce(long from, long to, boolean late) {
+        if (tenure != null && owes(to) && link.isResponsive()) {
+            link.send(new Publishing.Announce(tenure.token(), from, to, late));
+        }
+    }
+
+    /** The steps that other runs are at work on, in good time. */
+    Stream<Publishing.LongStep> timelySteps() {
+        return standings.cohorts().stream()
+                .filter(cohort -> tenure == null || !cohort.isUnder(tenure.token()))
+                .map(cohort -> cohort.stepUnderWay(policy.now()))
+                .filter(step -> step != null && !step.late());
+    }
+
+    void setHolderOverdue(boolean isOverdue) {
+        policy.setHolderOverdue(isOverdue);
     }
 
     PublisherStatus status() {
@@ -270,7 +299,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         reported = false;
     }
 
-    private void queue(ComputedStep step) {
+    private void queue(StepPart step) {
         if (tenure != null && !tenure.queue(step)) {
             giveUp("its steps don't lead on from the version that shard " + shard + " holds");
         }

@@ -5,9 +5,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.ScratchFile;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.store.protocol.ViewDelta;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,30 +14,21 @@ final class Spool {
     private static final Codec<ViewDelta> DELTAS = Codec.of(ViewDelta.class);
 
     private final ScratchFile file;
-    private final List<KeptDelta> written = new ArrayList<>();
+
     private long end;
 
     Spool(ScratchFile file) {
         this.file = file;
     }
 
-    void write(List<ViewDelta> deltas) {
-        for (ViewDelta delta : deltas) {
-            byte[] bytes = DELTAS.encode(delta);
-            long position = end;
-            int length = bytes.length;
-            long checksum = checksum(bytes);
-            file.append(bytes, length);
-            end += length;
-            written.add(new KeptDelta(delta.view(), delta.byteSize(), () -> read(position, length, checksum)));
-        }
-    }
-
-    /** All that has been written, sorted by view. */
-    List<KeptDelta> deltas() {
-        return written.stream()
-                .sorted(Comparator.comparingLong(KeptDelta::view))
-                .toList();
+    KeptDelta write(ViewDelta delta) {
+        byte[] bytes = DELTAS.encode(delta);
+        long position = end;
+        int length = bytes.length;
+        long checksum = checksum(bytes);
+        file.append(bytes, length);
+        end += length;
+        return new KeptDelta(delta.view(), delta.byteSize(), () -> read(position, length, checksum));
     }
 
     /** Frees the disk. No delta may be read after this. */

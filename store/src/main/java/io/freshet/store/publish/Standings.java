@@ -46,7 +46,13 @@ final class Standings {
             Publishing.Standing standing = report.standings().get(i);
             if (members.get(i).length > 0) {
                 long since = stillSince(standing.holder(), tick);
-                updated.add(new Cohort(members.get(i), standing.version(), standing.holder(), since));
+                updated.add(new Cohort(
+                        members.get(i),
+                        standing.version(),
+                        standing.holder(),
+                        since,
+                        standing.next(),
+                        announcedAt(standing.next(), tick)));
             }
         }
         cohorts = updated;
@@ -56,7 +62,13 @@ final class Standings {
         views.remove(view);
         members = members.stream().map(this::withoutDropped).toList();
         cohorts = cohorts.stream()
-                .map(old -> new Cohort(withoutDropped(old.views()), old.version(), old.holder(), old.stillSince()))
+                .map(old -> new Cohort(
+                        withoutDropped(old.views()),
+                        old.version(),
+                        old.holder(),
+                        old.stillSince(),
+                        old.next(),
+                        old.announcedAt()))
                 .filter(cohort -> cohort.views().length > 0)
                 .toList();
     }
@@ -70,6 +82,15 @@ final class Standings {
                 .mapToLong(Cohort::stillSince)
                 .findFirst()
                 .orElse(now);
+    }
+
+    private long announcedAt(Publishing.@Nullable LongStep step, long now) {
+        for (Cohort cohort : cohorts) {
+            if (step != null && step.equals(cohort.next())) {
+                return cohort.announcedAt();
+            }
+        }
+        return now;
     }
 
     private long[] withoutDropped(long[] ids) {

@@ -47,7 +47,7 @@ final class TakeoverCheck {
         if (unchecked.isEmpty()) {
             return false;
         }
-        List<ComputedStep> steps = backlog.all();
+        List<StepPart> steps = backlog.all();
         boolean differs = unchecked.entrySet().stream().anyMatch(entry -> {
             Held held = entry.getValue();
             boolean comparable = held.version() <= backlog.head()
@@ -60,9 +60,9 @@ final class TakeoverCheck {
         return differs;
     }
 
-    private RowDigest computedAt(long view, long version, List<ComputedStep> steps) {
+    private RowDigest computedAt(long view, long version, List<StepPart> steps) {
         RowDigest digest = computed.getOrDefault(view, RowDigest.EMPTY);
-        for (ComputedStep step : steps) {
+        for (StepPart step : steps) {
             if (step.to().seq() > version) {
                 digest = digest.minus(step.digests().getOrDefault(view, RowDigest.EMPTY));
             }

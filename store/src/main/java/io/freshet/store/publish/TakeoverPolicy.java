@@ -1,10 +1,13 @@
 package io.freshet.store.publish;
 
 import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class TakeoverPolicy {
     static final Duration TICK = Duration.ofMillis(50);
 
-    /** How long a run must be ahead of a holder that does nothing. Reports come every two ticks. */
+    /** How long a run must be ahead of a holder that does nothing. Reports come at every tick. */
     private static final int PATIENCE = 6;
+
+    /** How long the holder must have done nothing, if it has had the input of its next step for that long too. */
+    private static final int OVERDUE_PATIENCE = 4;
     /** How long a run must be ahead of a holder that moves, but too slowly. */
     private static final int LAG_TOLERANCE = 16;
     /** After losing a lease, how long a run leaves a holder alone as long as it moves at all. */
@@ -34,6 +40,10 @@ final class TakeoverPolicy {
     private long watchingSince;
     private long lostAt = -TRUCE;
     private int doublings;
+    private boolean holderIsOverdue;
+
+    /** For each lease that the run outranks, the version at which it first found a step being staged. */
+    private final Map<FencingToken, Long> foundStaging = new HashMap<>();
 
     TakeoverPolicy(long run, Backlog backlog) {
         this.run = run;
@@ -50,6 +60,11 @@ final class TakeoverPolicy {
 
     void setRank(long newRank) {
         rank = newRank;
+        foundStaging.clear();
+    }
+
+    void setHolderOverdue(boolean isOverdue) {
+        holderIsOverdue = isOverdue;
     }
 
     /** Counts a tick. While the shard is silent no holder can make progress, so none is blamed for that time. */
@@ -87,7 +102,7 @@ final class TakeoverPolicy {
                 continue;
             }
             Publishing.Holder holder = cohort.holder();
-            long ahead = now - Math.max(watchingSince, backlog.aheadSince(cohort.version(), now));
+            long ahead = now - Math.max(watchingSince, aheadSince(cohort));
             long patience = (long) PATIENCE << doublings;
             if (holder == null) {
                 if (rank > 0 || ahead > patience || (cohort.isDeserted() && canGoOnFrom(cohort))) {
@@ -96,7 +111,8 @@ final class TakeoverPolicy {
             } else if (holder.run() == run) {
                 // The run's own lease, whose grant or sequel it lost track of.
                 rescues.add(new Command.Claim(cohort.views(), holder.token(), null));
-            } else if (Math.min(ahead, now - cohort.stillSince()) > patienceFor(cohort, patience)) {
+            } else if (Math.min(ahead, now - cohort.stillSince()) > patienceFor(cohort, patience)
+                    || isOverdue(cohort)) {
                 rescues.add(new Command.Claim(cohort.views(), holder.token(), holder.progress()));
             } else if (mayDisplace(cohort, holder, ahead)) {
                 handovers.add(new Command.Claim(cohort.views(), holder.token(), null, backlog.head() + LEVEL));
@@ -104,6 +120,20 @@ final class TakeoverPolicy {
         }
         // A lease starts from its oldest view, so views that are being served stay where they are until it is current.
         return rescues.isEmpty() ? handovers : rescues;
+    }
+
+    /** A holder that is at work on a long step is overtaken only by finishing that step first. */
+    private long aheadSince(Cohort cohort) {
+        Publishing.LongStep step = cohort.stepUnderWay(now);
+        return backlog.aheadSince(step == null ? cohort.version() : step.to() - 1, step != null, now);
+    }
+
+    private boolean isOverdue(Cohort cohort) {
+        return holderIsOverdue
+                && cohort.next() == null
+                && backlog.head() > cohort.version()
+                && now - Math.max(watchingSince, cohort.stillSince()) > (long) OVERDUE_PATIENCE << doublings
+                && canGoOnFrom(cohort);
     }
 
     private boolean canGoOnFrom(Cohort cohort) {
@@ -116,11 +146,18 @@ final class TakeoverPolicy {
     }
 
     private boolean mayDisplace(Cohort cohort, Publishing.Holder holder, long ahead) {
-        if (holder.staging() || now - lostAt < TRUCE || backlog.leapsOver(cohort.version())) {
+        if (now - lostAt < TRUCE || backlog.leapsOver(cohort.version())) {
             return false;
         }
         // A holder that keeps up will soon pass the fill, and then the handover needs no replacement.
         boolean outranks = rank > holder.rank() && !backlog.needsFill(cohort.version());
-        return outranks || ahead > (long) LAG_TOLERANCE << doublings;
+        boolean isTooSlow = ahead > (long) LAG_TOLERANCE << doublings;
+        if (!holder.staging()) {
+            return outranks || isTooSlow;
+        }
+        // Streamed steps may follow each other with no gap, so a successor waits out only one.
+        Publishing.LongStep step = cohort.stepUnderWay(now);
+        return (outranks && foundStaging.computeIfAbsent(holder.token(), _ -> cohort.version()) < cohort.version())
+                || (isTooSlow && step != null && step.late());
     }
 }

@@ -87,6 +87,13 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             }
             case Feed.Confirm _ -> leadership.confirm(link, () -> link.send(new Feed.Confirmed()));
             case Feed.Consumed _ -> credit++;
+            case Feed.Summed(int handle) -> {
+                Follower follower = byHandle.get(handle);
+                if (follower != null) {
+                    follower.onSummed();
+                    busy.add(follower);
+                }
+            }
         }
         pump();
     }
@@ -113,7 +120,11 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         if (!unkept.isEmpty()) {
             pause(followersOf(unkept));
         }
-        if (step.byteSize() > MAX_STEP_BYTES) {
+        if (step.repeats()) {
+            pause(riders.followers.stream()
+                    .filter(follower -> !step.changesOf(follower.viewId()).isEmpty())
+                    .toList());
+        } else if (step.byteSize() > MAX_STEP_BYTES) {
             pause(tooBigFor(step, riders));
         }
         List<Feed.Piece> changes = new ArrayList<>();
@@ -125,6 +136,11 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         }
         riders.version = step.moment().seq();
         link.send(new Feed.Step(step.token(), step.moment(), changes));
+        pump();
+    }
+
+    void onStaged(Collection<StoredView> views) {
+        followersOf(views).stream().filter(live::contains).forEach(busy::add);
         pump();
     }
 
@@ -212,8 +228,11 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             return new Feed.Dropped(follower.handle());
         }
         Feed.Item item = follower.nextRecalled();
-        if (item != null || live.contains(follower)) {
+        if (item != null || follower.isSumming()) {
             return item;
+        }
+        if (live.contains(follower)) {
+            return follower.nextStaged();
         }
         item = follower.nextToCatchUp();
         return item != null ? item : goLive(follower);
@@ -244,6 +263,9 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     private static RowBatch rowsOf(Feed.Item item) {
         if (item instanceof Feed.Piece piece) {
             return piece.rows();
+        }
+        if (item instanceof Feed.Part part) {
+            return part.rows();
         }
         return item instanceof Feed.EarlierPiece piece ? piece.rows() : RowBatch.EMPTY;
     }

@@ -2,12 +2,15 @@ package io.freshet.store.serve;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.rows.Pieces;
+import io.freshet.store.shard.AppliedStep;
 import io.freshet.store.shard.Lineage.Transition;
 import io.freshet.store.shard.Shard;
 import io.freshet.store.shard.StoredView;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One mirror's place in one view. It holds references to what it is sending, and queues nothing else. */
@@ -22,6 +25,10 @@ final class Follower {
     /** The mirror's version once it has had the whole transfer. It is not kept up while the view is live. */
     private long version;
 
+    /** The last part that was sent of a step that was then only staged. */
+    private Feed.@Nullable Part sentAhead;
+
+    private boolean summing;
     private boolean toldOfClosing;
 
     Follower(Feed.Follow follow, Shard shard) {
@@ -60,8 +67,36 @@ final class Follower {
         return view != null && shard.published(view) != null && view.version() == version ? view : null;
     }
 
+    /** The next part of the step that is being staged, if there is one. Ask only while the view is live. */
+    Feed.@Nullable Item nextStaged() {
+        StoredView view = shard.directory().find(viewId);
+        List<RowBatch> parts = view == null ? List.of() : view.stagedParts();
+        int next = countSentAhead(parts);
+        if (next == parts.size()) {
+            return null;
+        }
+        sentAhead = new Feed.Part(handle, next, parts.get(next));
+        return sentAhead;
+    }
+
+    /** Whether the mirror is adding up a step, and can't take the next yet. */
+    boolean isSumming() {
+        return summing;
+    }
+
+    void onSummed() {
+        summing = false;
+    }
+
     /** The next item on the way to the view's published version, or null if there is nothing newer to send. */
     Feed.@Nullable Item nextToCatchUp() {
+        Feed.Item item = nextOfTransfer();
+        sentAhead = null;
+        summing = item instanceof Feed.Sum;
+        return item;
+    }
+
+    private Feed.@Nullable Item nextOfTransfer() {
         Feed.Item item = transfer.next();
         if (item != null) {
             return item;
@@ -115,10 +150,28 @@ final class Follower {
     }
 
     private Pieces<Feed.Item> replay(List<Transition> newestFirst) {
-        return Pieces.of(newestFirst.reversed())
-                .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
-                        .<Feed.Item>map(rows -> new Feed.Piece(handle, rows))
-                        .followedBy(new Feed.Advance(handle, transition.step().moment())));
+        return Pieces.of(newestFirst.reversed()).flatMap(transition -> itemsOf(transition.step()));
+    }
+
+    private Pieces<Feed.Item> itemsOf(AppliedStep step) {
+        List<RowBatch> changes = step.changesOf(viewId);
+        if (!step.repeats() || changes.isEmpty()) {
+            return Pieces.of(changes)
+                    .<Feed.Item>map(rows -> new Feed.Piece(handle, rows))
+                    .followedBy(new Feed.Advance(handle, step.moment()));
+        }
+        return Pieces.<Feed.Item>of(IntStream.range(countSentAhead(changes), changes.size())
+                        .mapToObj(index -> new Feed.Part(handle, index, changes.get(index)))
+                        .toList())
+                .followedBy(new Feed.Sum(handle, step.moment()));
+    }
+
+    @SuppressWarnings(
+            "ReferenceEquality") // Another holder's try at the step may have an equal part after unequal ones.
+    private int countSentAhead(List<RowBatch> parts) {
+        return sentAhead != null && sentAhead.index() < parts.size() && parts.get(sentAhead.index()) == sentAhead.rows()
+                ? sentAhead.index() + 1
+                : 0;
     }
 
     private Pieces<Feed.Item> snapshot(StoredView view, Moment moment) {

@@ -12,6 +12,7 @@ import io.freshet.store.ViewStatus;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Feed;
+import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.LogEntry;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Result;
@@ -23,8 +24,10 @@ import io.freshet.store.shard.StoredView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** One term in which this voter leads its shard: its sessions, and the timers that only a leader runs. */
 public final class Leadership implements ShardListener {
     private static final Duration TICK = Duration.ofMillis(100);
+
+    /** A standby knows of its holder only by the reports. */
+    private static final Duration REPORT_PERIOD = Duration.ofMillis(50);
 
     private final Env env;
     private final ReplicatedGroup<Result> group;
@@ -45,7 +51,9 @@ public final class Leadership implements ShardListener {
     private final Set<ControlSession> controllers = new LinkedHashSet<>();
     private final List<String> restoreMarks;
     private final List<Link<?>> awaitingReopen = new ArrayList<>();
+    private final Map<FencingToken, Publishing.LongStep> longSteps = new HashMap<>();
     private final Timer ticker;
+    private final Timer reporter;
 
     /** The doubt that this term begins with, until it has been applied. */
     private Command.@Nullable Doubt proposedDoubt;
@@ -63,6 +71,7 @@ public final class Leadership implements ShardListener {
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.stoppedViews = new StoppedViews(group, shard, this::propose);
         this.ticker = env.every(TICK, this::tick);
+        this.reporter = env.every(REPORT_PERIOD, () -> List.copyOf(publishers).forEach(PublisherSession::report));
         if (!group.memory().isSure()) {
             // It is the term's first command, since any command makes the voters forget that they have restarted.
             proposedDoubt =
@@ -81,6 +90,7 @@ public final class Leadership implements ShardListener {
     /** The term is over. The group closes the sessions. */
     public void end() {
         ticker.cancel();
+        reporter.cancel();
     }
 
     public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
@@ -122,6 +132,11 @@ public final class Leadership implements ShardListener {
     }
 
     @Override
+    public void onStaged(Collection<StoredView> views) {
+        feeds.forEach(feed -> feed.onStaged(views));
+    }
+
+    @Override
     public void onRegrouped(Collection<StoredView> views) {
         feeds.forEach(feed -> feed.onRegrouped(views));
         publishers.forEach(PublisherSession::onRegrouped);
@@ -132,6 +147,22 @@ public final class Leadership implements ShardListener {
                 publishers.forEach(PublisherSession::report);
             });
         }
+    }
+
+    void announce(Publishing.Announce step) {
+        longSteps.compute(
+                step.token(),
+                (_, last) -> new Publishing.LongStep(
+                        step.from(), step.to(), step.late(), last == null ? 1 : last.announcements() + 1));
+    }
+
+    Publishing.Standing standing(StoredView view) {
+        Lease lease = view.lease();
+        Publishing.LongStep step = lease == null ? null : longSteps.get(lease.token());
+        return new Publishing.Standing(
+                view.version(),
+                lease == null ? null : lease.holder(),
+                step != null && step.from() == view.version() ? step : null);
     }
 
     Shard shard() {
@@ -200,7 +231,7 @@ public final class Leadership implements ShardListener {
     private void tick() {
         publishers.removeIf(session -> !session.isOpen());
         feeds.removeIf(session -> !session.isOpen());
-        List.copyOf(publishers).forEach(PublisherSession::report);
+        longSteps.keySet().removeIf(token -> !shard.leases().isCurrent(token));
         List.copyOf(feeds).forEach(FeedSession::retryStalled);
         controllers.removeIf(session -> !session.isOpen());
         if (!isSealed()) {

@@ -6,7 +6,6 @@ import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Publishing.Standing;
 import io.freshet.store.protocol.Result;
-import io.freshet.store.shard.Lease;
 import io.freshet.store.shard.StoredView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -63,6 +62,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                 regrouped = true;
                 report();
             }
+            case Publishing.Announce step -> leadership.announce(step);
             case Publishing.Submit(long id, Command command) -> {
                 if (command instanceof Command.Leased leased) {
                     held = leased.token();
@@ -108,8 +108,9 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                     .map(views -> views.stream().mapToLong(StoredView::id).toArray())
                     .toList();
         }
-        List<Standing> standings =
-                cohorts.stream().map(views -> standing(views.getFirst())).toList();
+        List<Standing> standings = cohorts.stream()
+                .map(views -> leadership.standing(views.getFirst()))
+                .toList();
         if (members != null || !standings.equals(reported)) {
             reported = standings;
             link.send(new Publishing.Report(members, standings));
@@ -133,14 +134,10 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         for (long id : watched) {
             StoredView view = leadership.shard().directory().find(id);
             if (view != null) {
-                found.computeIfAbsent(standing(view), _ -> new ArrayList<>()).add(view);
+                found.computeIfAbsent(leadership.standing(view), _ -> new ArrayList<>())
+                        .add(view);
             }
         }
         return List.copyOf(found.values());
-    }
-
-    private static Standing standing(StoredView view) {
-        Lease lease = view.lease();
-        return new Standing(view.version(), lease == null ? null : lease.holder());
     }
 }

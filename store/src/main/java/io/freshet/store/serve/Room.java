@@ -81,7 +81,7 @@ final class Room {
         piece.deltas().forEach(delta -> growths.merge(delta.view(), growth(delta.rows()), Long::sum));
         for (Map.Entry<Long, Long> growth : growths.entrySet()) {
             StoredView view = views.find(growth.getKey());
-            long expected = growth.getValue() * piece.count();
+            long expected = growth.getValue() * (piece.replace() ? piece.count() : 1);
             if (view != null
                     && expected > 0
                     && grownBytes + expected > spareBytes

@@ -12,14 +12,15 @@ import java.util.List;
  * A step as history keeps it.
  *
  * @param deltas those of the views that changed, sorted by view
+ * @param repeats whether a row of a view may come more than once, so that only their sum may be shown
  */
-public record AppliedStep(FencingToken token, Moment moment, List<ViewDelta> deltas, long byteSize) {
+public record AppliedStep(FencingToken token, Moment moment, List<ViewDelta> deltas, boolean repeats, long byteSize) {
     private static final int OVERHEAD_BYTES = 400;
 
-    static AppliedStep of(FencingToken token, Moment moment, List<ViewDelta> deltas) {
+    static AppliedStep of(FencingToken token, Moment moment, List<ViewDelta> deltas, boolean repeats) {
         List<ViewDelta> sorted = new ArrayList<>(deltas);
         sorted.sort(Comparator.comparingLong(ViewDelta::view));
-        return new AppliedStep(token, moment, sorted, ViewDelta.byteSize(sorted) + OVERHEAD_BYTES);
+        return new AppliedStep(token, moment, sorted, repeats, ViewDelta.byteSize(sorted) + OVERHEAD_BYTES);
     }
 
     public List<RowBatch> changesOf(long view) {

@@ -60,6 +60,8 @@ sealed interface CheckpointPart {
     @Tag(9)
     record StepRows(ViewDelta rows) implements CheckpointPart {}
 
+    /** Earlier releases, whose steps never repeat a row, left {@code repeats} out. */
     @Tag(10)
-    record SavedStep(FencingToken token, Moment moment) implements CheckpointPart {}
+    record SavedStep(
+            FencingToken token, Moment moment, @Nullable Boolean repeats) implements CheckpointPart {}
 }

@@ -7,6 +7,7 @@ import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,12 @@ sealed interface Draft extends MapOwner {
 
         @Override
         public Pieces<RowBatch> received() {
-            return Pieces.concat(List.of(unlisted.snapshot(), Pieces.of(List.copyOf(listed))));
+            return Pieces.concat(List.of(Pieces.of(List.copyOf(listed)), unlisted.snapshot()));
+        }
+
+        /** The batches that its {@link #difference} will start with. */
+        List<RowBatch> listed() {
+            return Collections.unmodifiableList(listed);
         }
 
         @Override

@@ -38,6 +38,10 @@ public final class LeaseTable {
         return leases.get(token);
     }
 
+    public boolean isCurrent(FencingToken token) {
+        return leases.containsKey(token);
+    }
+
     /** Whether the lease is current, and has no step half staged. */
     public boolean isBetweenSteps(FencingToken token) {
         Lease lease = find(token);

@@ -120,6 +120,6 @@ public final class ShardCheckpoint implements Checkpoint {
     private static Pieces<CheckpointPart> step(AppliedStep step) {
         return Pieces.of(step.deltas())
                 .<CheckpointPart>map(StepRows::new)
-                .followedBy(new SavedStep(step.token(), step.moment()));
+                .followedBy(new SavedStep(step.token(), step.moment(), step.repeats()));
     }
 }

@@ -14,4 +14,7 @@ public interface ShardListener {
 
     /** These views were dropped or replaced, or have another lease, or have begun to ride theirs. */
     void onRegrouped(Collection<StoredView> views);
+
+    /** A piece of these views' next step has been staged. */
+    default void onStaged(Collection<StoredView> views) {}
 }

@@ -108,7 +108,11 @@ public final class ShardLoader {
         Timeline timeline = timelines.get(saved.token());
         // A timeline that no view's past runs through was not saved.
         if (timeline != null) {
-            shard.history().append(timeline, AppliedStep.of(saved.token(), saved.moment(), stepRows));
+            shard.history()
+                    .append(
+                            timeline,
+                            AppliedStep.of(
+                                    saved.token(), saved.moment(), stepRows, Boolean.TRUE.equals(saved.repeats())));
         }
         stepRows.clear();
     }

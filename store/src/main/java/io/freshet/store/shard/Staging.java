@@ -26,11 +26,12 @@ final class Staging implements MapOwner {
     private final long maxKeptBytes;
     private long addedBytes;
     private int pieces;
+    private boolean repeats;
 
     /** What identifies a step within its lease. */
-    record Mark(long to, boolean replace, int count) {
+    record Mark(long to, boolean replace) {
         static Mark of(Command.Apply piece) {
-            return new Mark(piece.to().seq(), piece.replace(), piece.count());
+            return new Mark(piece.to().seq(), piece.replace());
         }
     }
 
@@ -39,7 +40,7 @@ final class Staging implements MapOwner {
      *
      * @param unkept the views whose changes were too many to keep in memory, and are not among the deltas
      */
-    record Installed(List<ViewDelta> deltas, List<StoredView> unkept) {}
+    record Installed(List<ViewDelta> deltas, boolean repeats, List<StoredView> unkept) {}
 
     Staging(Mark mark, int pieces, long maxKeptBytes) {
         this.maxKeptBytes = maxKeptBytes;
@@ -66,7 +67,13 @@ final class Staging implements MapOwner {
 
     void add(StoredView view, RowBatch rows, boolean mayRepeat) {
         addedBytes += rows.byteSize();
-        draftOf(view).add(rows, mayRepeat || addedBytes > maxKeptBytes);
+        repeats |= mayRepeat && !mark.replace();
+        draftOf(view).add(rows, addedBytes > maxKeptBytes);
+    }
+
+    /** The first of the batches that the view's changes will be kept as, if a mirror has to add those up. */
+    List<RowBatch> partsOf(StoredView view) {
+        return repeats && drafts.get(view) instanceof Draft.Amendment draft ? draft.listed() : List.of();
     }
 
     @Override
@@ -100,7 +107,7 @@ final class Staging implements MapOwner {
 
     /** Makes the drafts the views' contents. The smallest differences are kept first. */
     Installed install() {
-        Installed installed = new Installed(new ArrayList<>(), new ArrayList<>());
+        Installed installed = new Installed(new ArrayList<>(), repeats, new ArrayList<>());
         long room = maxKeptBytes;
         for (Map.Entry<StoredView, Draft> each : drafts.entrySet().stream()
                 .sorted(Comparator.comparingLong(entry -> entry.getValue().differenceBytes()))

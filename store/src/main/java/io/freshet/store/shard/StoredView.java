@@ -7,6 +7,7 @@ import io.freshet.store.ViewRef;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
 import io.freshet.store.rows.RowDigest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,12 @@ public final class StoredView {
     /** Whether the next step of its lease moves it. */
     public boolean isRiding() {
         return riding;
+    }
+
+    /** What has been staged of its next step, as far as mirrors can take that ahead. */
+    public List<RowBatch> stagedParts() {
+        Staging staging = riding && lease != null ? lease.staging() : null;
+        return staging == null ? List.of() : staging.partsOf(this);
     }
 
     public Lineage lineage() {
