@@ -44,12 +44,12 @@ class Kind:
         return min(1, max(self.cores / self.pool.cores, self.gigabytes / self.pool.gigabytes))
 
 
-MODULE = Kind(TIMED, cores=3, gigabytes=4)
+MODULE = Kind(TIMED, cores=3 if CORES > 2 else 1, gigabytes=4)
 CLUSTER = Kind(TIMED, cores=5, gigabytes=10, has_cluster=True)
 LOADED_CLUSTER = Kind(TIMED, cores=8, gigabytes=14, has_cluster=True)
 POWER_LOSS = Kind(TIMED, cores=9, gigabytes=15)
 WHOLE_POOL = Kind(TIMED, cores=CORES, gigabytes=0)
-LINT = Kind(TIMED, cores=4, gigabytes=6)
+LINT = Kind(TIMED if CORES >= 16 else SPARE, cores=4, gigabytes=6)
 SIMULATION = Kind(SPARE, cores=4, gigabytes=6)
 MANY_SEEDS = Kind(SPARE, cores=max(2, CORES // 2), gigabytes=max(6, CORES // 2))
 
