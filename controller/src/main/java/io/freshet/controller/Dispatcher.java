@@ -107,7 +107,7 @@ final class Dispatcher {
                 report.ranges().stream().map(RangeReport::run).forEach(built::add);
             }
             worker = report.worker();
-            workers.heard(worker, report.rangeLimitBytes(), report.ranges(), report.loads());
+            workers.heard(worker, report.capacity(), report.ranges(), report.loads());
             if (report.saved() != null) {
                 saved.heard(worker, report.saved());
             }

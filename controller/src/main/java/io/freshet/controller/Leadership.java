@@ -342,7 +342,7 @@ final class Leadership {
                 groups,
                 state.placement().nextGroup(),
                 workers.live(),
-                workers.rangeLimitBytes(),
+                workers::capacity,
                 env.config(),
                 sizes.rows()));
         if (!change.isEmpty()) {

@@ -65,7 +65,7 @@ final class LeadershipRehearsal {
                             groups,
                             placement.nextGroup(),
                             workers.live(),
-                            workers.rangeLimitBytes(),
+                            workers::capacity,
                             config,
                             Map.of()));
         }

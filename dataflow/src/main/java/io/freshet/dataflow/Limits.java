@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.state.Overflow;
 import java.util.function.LongConsumer;
@@ -31,4 +33,11 @@ public record Limits(
     }
 
     public static final Limits NONE = new Limits(Long.MAX_VALUE, _ -> {});
+
+    /** What stops a computation that has passed this limit. */
+    public static SqlException outOfMemory(long limitBytes) {
+        return new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the query needs more than its limit of " + (limitBytes >> 20) + " MB of memory");
+    }
 }

@@ -60,12 +60,17 @@ public final class Profiler {
     }
 
     public Shares shares(Usage usage) {
-        return new Shares(
-                apportion(step -> usage.stateBytes()[step]),
-                apportion(step -> usage.rows()[step]
-                        + Arrays.stream(inputs[step])
-                                .mapToLong(input -> rows(input, usage))
-                                .sum()));
+        return new Shares(apportion(step -> usage.stateBytes()[step]), apportion(step -> work(step, usage)));
+    }
+
+    /** Some of the views, such that they and the others would each do much less work than all do together. There may be none. */
+    public List<Long> halfOfWork(Usage usage) {
+        return half(step -> work(step, usage));
+    }
+
+    /** The same for their state. */
+    public List<Long> halfOfState(Usage usage) {
+        return half(step -> usage.stateBytes()[step]);
     }
 
     /** The operators that work for a view, each after its inputs, without any figures. */
@@ -100,6 +105,20 @@ public final class Profiler {
     /** The places of the views that a step works for. It must not be changed. */
     BitSet viewsOf(int step) {
         return views[step];
+    }
+
+    private List<Long> half(ToLongFunction<Integer> amount) {
+        List<Halving.Cost> costs = new ArrayList<>();
+        stepsByViews.forEach((sharers, steps) -> costs.add(
+                new Halving.Cost(sharers, steps.stream().mapToLong(amount).sum())));
+        return Halving.of(viewIds.size(), costs).stream().mapToObj(viewIds::get).toList();
+    }
+
+    private long work(int step, Usage usage) {
+        return usage.rows()[step]
+                + Arrays.stream(inputs[step])
+                        .mapToLong(input -> rows(input, usage))
+                        .sum();
     }
 
     private long rows(int step, Usage usage) {

@@ -5,7 +5,7 @@ import io.freshet.dataflow.state.Tape;
 import java.util.List;
 
 /**
- * One key range of a running group, owned by one thread. A step, like a first fill, goes:
+ * One key range of a running group, used by one thread at a time. A step, like a first fill, goes:
  *
  * <pre>{@code
  * do {
@@ -77,6 +77,9 @@ public interface RangeDataflow {
 
     /** Does a few milliseconds of moving state to files, between passes, or returns false if there is none to do. */
     boolean tidy();
+
+    /** Whether {@link #tidy} may have anything to do. */
+    boolean isUntidy();
 
     Usage usage();
 

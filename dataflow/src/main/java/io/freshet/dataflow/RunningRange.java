@@ -2,8 +2,6 @@ package io.freshet.dataflow;
 
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
@@ -178,6 +176,11 @@ final class RunningRange implements RangeDataflow {
     }
 
     @Override
+    public boolean isUntidy() {
+        return store.isUntidy();
+    }
+
+    @Override
     public Usage usage() {
         return circuit.usage();
     }
@@ -259,9 +262,7 @@ final class RunningRange implements RangeDataflow {
         limits.checkpoint().accept(bytes);
         Allowance.renew();
         if (bytes > limits.stateBytes()) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the query needs more than its limit of " + (limits.stateBytes() >> 20) + " MB of memory");
+            throw Limits.outOfMemory(limits.stateBytes());
         }
     }
 }

@@ -12,6 +12,14 @@ public record Usage(long[] stateBytes, long[] rows) {
         return new Usage(new long[operators], new long[operators]);
     }
 
+    /** That of two ranges together. */
+    public Usage plus(Usage other) {
+        Usage sum = none(rows.length);
+        Arrays.setAll(sum.stateBytes, step -> stateBytes[step] + other.stateBytes[step]);
+        Arrays.setAll(sum.rows, step -> rows[step] + other.rows[step]);
+        return sum;
+    }
+
     /** The same state, with the rows for each second since an earlier reading. */
     public Usage perSecondSince(Usage earlier, long nanos) {
         long[] rates = new long[rows.length];

@@ -66,9 +66,10 @@ public interface SourceReader {
      * Some rows of one table, with only the selected columns.
      *
      * @param table the table's place in {@link Selection#tables}
+     * @param slice which of {@link Selection#slices} they are in
      * @param rows never empty
      */
-    record TableRows(int table, RowBatch rows) {}
+    record TableRows(int table, int slice, RowBatch rows) {}
 
     /** One row's change. An insert has no old row, and a delete no new one. A change of key is one of each. */
     record LoggedChange(long position, TableDef table, byte @Nullable [] oldRow, byte @Nullable [] newRow) {}

@@ -5,6 +5,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when a run takes a checkpoint. Going on from one costs the work that the run has done since, so one is due when
@@ -29,6 +30,7 @@ final class CheckpointPace {
     private static final long LEAST_REPLAY_NANOS = Duration.ofMillis(100).toNanos();
 
     private final Env env;
+    private final LongSupplier cpuNanos;
     private final long intervalNanos;
     private final boolean hasStandbys;
     private final boolean isWorthIt;
@@ -41,7 +43,8 @@ final class CheckpointPace {
     private boolean due;
     private boolean underWay;
 
-    CheckpointPace(Env env, Run run) {
+    CheckpointPace(Env env, Run run, LongSupplier cpuNanos) {
+        this.cpuNanos = cpuNanos;
         this.env = env;
         this.intervalNanos =
                 env.config().get(ClusterSetting.WORKER_CHECKPOINT_INTERVAL).toNanos();
@@ -68,7 +71,7 @@ final class CheckpointPace {
                 && tidy
                 && !underWay
                 && (now - latestNanos >= 0
-                        || (now - earliestNanos >= 0 && (rowsUntilDue <= 0 || env.cpuNanos() >= dueCpuNanos)));
+                        || (now - earliestNanos >= 0 && (rowsUntilDue <= 0 || cpuNanos.getAsLong() >= dueCpuNanos)));
     }
 
     /** Whether to save after the step that is being released. If so, {@link #paused} and {@link #wentOn} follow. */
@@ -92,6 +95,6 @@ final class CheckpointPace {
         earliestNanos = env.nanoTime()
                 + Math.max(LEAST_NANOS, pause * (hasStandbys ? STANDBY_TIME_PER_PAUSE : HOLDER_TIME_PER_PAUSE));
         rowsUntilDue = Math.max(LEAST_REPLAY_NANOS, pause) / NANOS_PER_ROW;
-        dueCpuNanos = env.cpuNanos() + Math.max(MUCH_CPU_NANOS, pause);
+        dueCpuNanos = cpuNanos.getAsLong() + Math.max(MUCH_CPU_NANOS, pause);
     }
 }

@@ -54,7 +54,7 @@ final class Lead {
     private final StepLength length;
     private final Overrun overrun = new Overrun();
     private final Set<Long> dropped = new TreeSet<>();
-    /** How many steps each branch of the ranges has yet to deliver, of those released. The fill is the first. */
+    /** How many steps each slice of the run has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
 
     private Moment scheduled;
@@ -190,7 +190,7 @@ final class Lead {
         publisher.offer(branch, piece);
         if (piece.last()) {
             owed[branch]--;
-            if (branch == 0) { // While a long step is computed, the schedule goes unread.
+            if (branch == 0) {
                 if (phase == Phase.FILLING) {
                     length.begin(env.nanoTime());
                 } else {
@@ -246,6 +246,11 @@ final class Lead {
     List<Long> dropped() {
         dropped.addAll(publisher.evicted());
         return List.copyOf(dropped);
+    }
+
+    /** Whether readers wait for its output, rather than for another run's. */
+    boolean isUrgent() {
+        return rank > 0 || publisher.status().leased() > 0 || (phase != Phase.FILLING && publisher.hasDesertedViews());
     }
 
     boolean holdsLeases() {

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
@@ -7,6 +8,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.KeySampler;
 import io.freshet.expr.value.ValueType;
 import io.freshet.runtime.Env;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -23,7 +25,9 @@ final class LoadMeter {
 
     private final Env env;
     private final KeySampler sampler;
-    private final long stateLimitBytes;
+    private final Slices slices;
+    private final OperatorMeter operators;
+    private final Capacity capacity;
     private List<HotKey> hotKeys = List.of();
     private long readAt;
     private long sampledSince;
@@ -31,17 +35,33 @@ final class LoadMeter {
     private long rows;
     private long filledRows;
     private double cores;
-    private double dataflowCores;
+    private long[] sliceNanosBefore;
+    private final double[] sliceCores;
+    private long stateBytes;
     private boolean wasLevel;
     private boolean wasSteady;
 
-    LoadMeter(Env env, KeySampler sampler, long stateLimitBytes) {
+    LoadMeter(Env env, KeySampler sampler, Slices slices, OperatorMeter operators) {
         this.env = env;
         this.sampler = sampler;
-        this.stateLimitBytes = stateLimitBytes;
+        this.slices = slices;
+        this.operators = operators;
+        this.capacity = capacityOf(env);
+        this.sliceNanosBefore = slices.sliceNanos();
+        this.sliceCores = new double[sliceNanosBefore.length];
         this.readAt = env.nanoTime();
         this.sampledSince = readAt;
-        this.cpuBefore = env.cpuNanos();
+        this.cpuBefore = slices.cpuNanos();
+    }
+
+    static Capacity capacityOf(Env worker) {
+        return new Capacity(worker.pool().threads(), RangeMemory.limitBytes(worker));
+    }
+
+    /** Looks into the dataflows, which is possible only between their jobs. */
+    void readState() {
+        stateBytes = slices.neededBytes();
+        operators.read(slices.usage());
     }
 
     /** Counts rows that the range was fed. Those of a fill say nothing about which keys change. */
@@ -55,9 +75,9 @@ final class LoadMeter {
     }
 
     /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
-    RangeLoad read(long stateBytes, StepTimes times, boolean isLevel, ViewShares shares) {
+    RangeLoad read(StepTimes times, boolean isLevel, ViewShares shares) {
         long now = env.nanoTime();
-        long cpu = env.cpuNanos();
+        long cpu = slices.cpuNanos();
         if (now - sampledSince >= SAMPLE_NANOS) {
             long nanos = now - sampledSince;
             hotKeys = sampler.take().stream()
@@ -70,21 +90,27 @@ final class LoadMeter {
         }
         double weight = wasSteady ? SMOOTHING : 1;
         cores += weight * ((double) (cpu - cpuBefore) / (now - readAt) - cores);
-        // The operators are timed by the clock, which goes on while the thread waits for a processor.
-        long dataflowNanos = Math.min(times.takeDataflowNanos(), cpu - cpuBefore);
-        dataflowCores += weight * ((double) dataflowNanos / (now - readAt) - dataflowCores);
+        long[] sliceNanos = slices.sliceNanos();
+        for (int slice = 0; slice < sliceCores.length; slice++) {
+            double lately = (double) (sliceNanos[slice] - sliceNanosBefore[slice]) / (now - readAt);
+            sliceCores[slice] += weight * (lately - sliceCores[slice]);
+        }
+        sliceNanosBefore = sliceNanos;
+        boolean isFull = capacity.isFullWith(stateBytes);
         wasSteady = wasLevel && isLevel;
         RangeLoad load = new RangeLoad(
                 cores,
-                dataflowCores,
+                Arrays.stream(sliceCores).sum(),
+                Arrays.stream(sliceCores).max().orElseThrow(),
                 perSecond(rows, now - readAt),
                 stateBytes,
-                stateLimitBytes,
+                capacity.rangeBytes(),
                 times.takeMedianNanos() / 1000,
                 hotKeys,
                 wasSteady,
                 filledRows,
-                shares);
+                shares,
+                wasSteady && (isFull || capacity.isBusyWith(cores)) ? operators.half(isFull) : List.of());
         wasLevel = isLevel;
         readAt = now;
         cpuBefore = cpu;

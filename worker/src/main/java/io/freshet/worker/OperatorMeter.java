@@ -3,7 +3,6 @@ package io.freshet.worker;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Profiler;
-import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.Usage;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;
@@ -16,25 +15,22 @@ import java.util.Map;
 /** Measures what each operator of a range holds and does, from one reading to the next. */
 final class OperatorMeter {
     private final Env env;
-    private final RangeDataflow dataflow;
     private final Profiler profiler;
     private final List<Long> compiledOrder;
     private Usage before;
     private volatile Usage lately;
     private long readAt;
 
-    OperatorMeter(Env env, Dataflow group, RangeDataflow dataflow, List<ViewDef> views) {
+    OperatorMeter(Env env, Dataflow group, Usage first, List<ViewDef> views) {
         this.env = env;
-        this.dataflow = dataflow;
         this.profiler = group.newProfiler();
         this.compiledOrder = views.stream().map(ViewDef::id).toList();
-        this.before = dataflow.usage();
+        this.before = first;
         this.lately = before;
         this.readAt = env.nanoTime();
     }
 
-    void read() {
-        Usage now = dataflow.usage();
+    void read(Usage now) {
         lately = now.perSecondSince(before, env.nanoTime() - readAt);
         before = now;
         readAt = env.nanoTime();
@@ -49,6 +45,11 @@ final class OperatorMeter {
         return ViewShares.of(
                 Arrays.stream(order).mapToDouble(place -> shares.state()[place]).toArray(),
                 Arrays.stream(order).mapToDouble(place -> shares.work()[place]).toArray());
+    }
+
+    /** The views that would take about half of the work to another group, or of the state. There may be none. */
+    List<Long> half(boolean ofState) {
+        return ofState ? profiler.halfOfState(lately) : profiler.halfOfWork(lately);
     }
 
     /** Any thread may ask. */

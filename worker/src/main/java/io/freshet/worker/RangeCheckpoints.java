@@ -8,7 +8,6 @@ import io.freshet.core.Hashing;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.codec.Codec;
-import io.freshet.dataflow.RangeDataflow;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -20,7 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,17 +74,23 @@ final class RangeCheckpoints {
         return definitions.unpack();
     }
 
-    /** Loads the checkpoint, if there is one, once {@code claim} has allowed its memory. */
-    void load(RangeDataflow dataflow, LongConsumer claim) {
-        if (manifest != null) {
-            try {
-                claim.accept(manifest.state().heapBytes());
-                checkpoints.read(manifest, dataflow);
-            } catch (RuntimeException e) {
-                dataflow.close();
-                throw new Unusable(String.valueOf(e.getMessage()));
-            }
+    /** Loads the checkpoint, if there is one, once its memory has been allowed. The job fails with {@link Unusable}. */
+    void load(Slices slices, RangeMemory memory, Runnable done) {
+        Manifest saved = manifest;
+        if (saved == null) {
+            done.run();
+            return;
         }
+        slices.forEach(
+                (dataflow, slice) -> {
+                    try {
+                        memory.hold(slice, saved.heapBytes() / run.slices());
+                        checkpoints.read(saved, slice, dataflow);
+                    } catch (RuntimeException e) {
+                        throw new Unusable(String.valueOf(e.getMessage()));
+                    }
+                },
+                done);
     }
 
     Optional<Map<Long, RowDigest>> digests() {
@@ -96,32 +102,52 @@ final class RangeCheckpoints {
      *
      * @param goOn called on the loop when the state may change again
      */
-    void save(RangeDataflow dataflow, Moment moment, Map<Long, RowDigest> digests, Runnable goOn) {
-        SavedRange saved = new SavedRange(run, moment);
+    void save(Slices slices, Moment moment, Map<Long, RowDigest> digests, Runnable goOn) {
+        Manifest next = new Manifest(new SavedRange(run, moment), definitions, slices.neededBytes(), digests);
         boolean first = saves++ == 0;
-        env.offload(
-                () -> {
-                    try {
-                        if (env.disk().freeBytes() > dataflow.neededBytes() + DISK_RESERVE_BYTES) {
-                            long began = env.nanoTime();
-                            Manifest.State state = checkpoints.write(saved.id(), dataflow);
-                            checkpoints.finish(new Manifest(saved, definitions, state, digests));
-                            LOG.atLevel(first ? Level.INFO : Level.DEBUG)
-                                    .log(
-                                            "Run {} saved {} MB of state at {} in {} ms",
-                                            run.id(),
-                                            state.heapBytes() >> 20,
-                                            moment.frontier(),
-                                            (env.nanoTime() - began) / 1_000_000);
-                        } else if (first) {
-                            LOG.warn("Run {} goes on without checkpoints while its disk is nearly full", run.id());
-                        }
-                    } catch (DiskException | SqlException e) {
-                        LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());
-                        checkpoints.discard(saved.id());
+        if (env.disk().freeBytes() <= next.heapBytes() + DISK_RESERVE_BYTES) {
+            if (first) {
+                LOG.warn("Run {} goes on without checkpoints while its disk is nearly full", run.id());
+            }
+            goOn.run();
+            return;
+        }
+        long began = env.nanoTime();
+        SavedRange.Id id = next.saved().id();
+        AtomicBoolean isWhole = new AtomicBoolean(true);
+        AtomicInteger unwritten = new AtomicInteger(run.slices());
+        slices.forEach(
+                (dataflow, slice) -> {
+                    attempt(isWhole, () -> checkpoints.write(id, slice, dataflow));
+                    if (unwritten.decrementAndGet() > 0) {
+                        return;
+                    }
+                    attempt(isWhole, () -> checkpoints.finish(next));
+                    if (isWhole.get()) {
+                        LOG.atLevel(first ? Level.INFO : Level.DEBUG)
+                                .log(
+                                        "Run {} saved {} MB of state at {} in {} ms",
+                                        run.id(),
+                                        next.heapBytes() >> 20,
+                                        moment.frontier(),
+                                        (env.nanoTime() - began) / 1_000_000);
+                    } else {
+                        checkpoints.discard(id);
                     }
                 },
                 goOn);
+    }
+
+    private void attempt(AtomicBoolean isWhole, Runnable writing) {
+        try {
+            if (isWhole.get()) {
+                writing.run();
+            }
+        } catch (DiskException | SqlException e) {
+            if (isWhole.getAndSet(false)) {
+                LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());
+            }
+        }
     }
 
     /** For when the run's files, which its checkpoints share, may be damaged or fill the disk. */

@@ -20,7 +20,6 @@ import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,8 @@ final class RangeTask implements Refresh.Ending {
     private final Runnable onChange;
     private final Run run;
     private final KeyRange range;
-    private final StateBudget.Share memory;
+    private final RangeMemory memory;
+    private final Checkpoints saved;
     private volatile RangeReport report;
     private volatile RangeLoad load = RangeLoad.UNKNOWN;
     private volatile long computed;
@@ -44,7 +44,8 @@ final class RangeTask implements Refresh.Ending {
     /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
     RangeTask(Env worker, StateBudget budget, Checkpoints saved, Work.Build build, int index, Runnable onChange) {
         this.onChange = () -> worker.execute(onChange);
-        this.memory = budget.open();
+        this.memory = new RangeMemory(worker, budget, build.run().slices());
+        this.saved = saved;
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
@@ -53,8 +54,7 @@ final class RangeTask implements Refresh.Ending {
             try {
                 start(new RangeCheckpoints(loop, saved, build));
             } catch (RangeCheckpoints.Unusable e) {
-                failed(String.valueOf(e.getMessage()));
-                RangeCheckpoints.checkpointOf(run).ifPresent(saved::discard);
+                lostCheckpoint(e);
             }
         });
     }
@@ -86,21 +86,9 @@ final class RangeTask implements Refresh.Ending {
         });
     }
 
-    @Override
-    public void checkpoint(long stateBytes) {
-        if (stopping) {
-            throw new CancellationException("its run was stopped");
-        }
-        memory.hold(stateBytes);
-    }
-
-    @Override
-    public long roomBytes() {
-        return memory.roomBytes();
-    }
-
     void stop() {
         stopping = true;
+        memory.close();
         loop.execute(() -> {
             closeRefresh();
             loop.close();
@@ -119,14 +107,15 @@ final class RangeTask implements Refresh.Ending {
         }
         Dataflow dataflow;
         try {
-            dataflow = Dataflow.compile(views, definitions, range.count(), hints());
+            dataflow = Dataflow.compile(views, definitions, range.count() * run.slices(), hints());
             requireSourcesOf(dataflow);
         } catch (RuntimeException | StackOverflowError e) {
             broken(e);
             return;
         }
-        refresh = new Refresh(loop, run, range, views, dataflow, checkpoints, this);
+        refresh = new Refresh(loop, run, range, views, dataflow, checkpoints, memory, this);
         operators = refresh.operators();
+        refresh.start();
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
     }
@@ -173,6 +162,14 @@ final class RangeTask implements Refresh.Ending {
                 run.id(),
                 reason);
         end(Phase.FAILED, "a rebuild, because " + reason);
+    }
+
+    @Override
+    public void lostCheckpoint(RangeCheckpoints.Unusable cause) {
+        if (!stopping) {
+            failed(String.valueOf(cause.getMessage()));
+            RangeCheckpoints.checkpointOf(run).ifPresent(saved::discard);
+        }
     }
 
     @Override

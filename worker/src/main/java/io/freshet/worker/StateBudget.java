@@ -34,7 +34,7 @@ final class StateBudget {
         return share;
     }
 
-    /** One range's part. Only that range's thread uses it. */
+    /** One range's part. One thread uses it at a time. */
     final class Share {
         private volatile long bytes;
 

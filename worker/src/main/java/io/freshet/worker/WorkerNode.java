@@ -71,7 +71,7 @@ public final class WorkerNode implements Node {
         long version = checkpoints.version();
         controller.send(new Work.Report(
                 id,
-                RangeLimits.stateBytes(env),
+                LoadMeter.capacityOf(env),
                 tasks.values().stream().map(RangeTask::report).toList(),
                 loads,
                 version == checkpointsReported ? null : checkpoints.all()));

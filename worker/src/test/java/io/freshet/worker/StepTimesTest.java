@@ -29,7 +29,7 @@ class StepTimesTest {
     private void step(long millis, boolean counts) {
         times.mark();
         sim.runFor(Duration.ofMillis(millis));
-        times.delivered();
+        times.computed();
         times.endStep(counts);
     }
 

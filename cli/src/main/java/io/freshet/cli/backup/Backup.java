@@ -14,7 +14,6 @@ import io.freshet.plan.Catalog;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
-import io.freshet.source.SourceReader.TableRows;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -102,7 +101,7 @@ public final class Backup {
     }
 
     private static long dump(Admin admin, String source, Manifest manifest, BackupFolder backup) throws IOException {
-        try (RecordFile<TableRows> file = new RecordFile<>(backup.rowsFile(source), TableRows.class)) {
+        try (RecordFile<SavedRows> file = new RecordFile<>(backup.rowsFile(source), SavedRows.class)) {
             long position = manifest.frontier().position(source);
             return SourceDump.start(admin.env().fork(source), source, manifest.tablesOf(source), position, file)
                     .join();

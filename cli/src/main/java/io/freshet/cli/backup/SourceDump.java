@@ -19,12 +19,12 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
 
     private final Env env;
     private final String source;
-    private final RecordFile<TableRows> file;
+    private final RecordFile<SavedRows> file;
     private final SourceReader.RowStream stream;
     private final CompletableFuture<Long> done = new CompletableFuture<>();
     private long rows;
 
-    private SourceDump(Env env, String source, List<TableDef> tables, RecordFile<TableRows> file) {
+    private SourceDump(Env env, String source, List<TableDef> tables, RecordFile<SavedRows> file) {
         List<Selection.TableColumns> everything = tables.stream()
                 .map(table -> Selection.TableColumns.of(
                         table, IntStream.range(0, table.columns().size()).toArray()))
@@ -37,7 +37,7 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
 
     /** Gives the number of rows. */
     static CompletableFuture<Long> start(
-            Env env, String source, List<TableDef> tables, long position, RecordFile<TableRows> file) {
+            Env env, String source, List<TableDef> tables, long position, RecordFile<SavedRows> file) {
         return CompletableFuture.supplyAsync(() -> new SourceDump(env, source, tables, file), env)
                 .thenComposeAsync(dump -> dump.read(position), env);
     }
@@ -45,7 +45,7 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
     @Override
     public void onChunk(TableRows chunk) {
         try {
-            file.append(chunk);
+            file.append(new SavedRows(chunk.table(), chunk.rows()));
             rows += chunk.rows().size();
         } catch (IOException e) {
             fail(e.toString());

@@ -5,7 +5,6 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
-import io.freshet.source.SourceReader.TableRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,9 +62,9 @@ final class WholeBackup {
         return rows.get();
     }
 
-    void readRows(String source, Consumer<TableRows> consumer) throws IOException {
+    void readRows(String source, Consumer<SavedRows> consumer) throws IOException {
         Path file = folder.rowsFile(source);
-        require(RecordFile.read(file, TableRows.class, consumer) == version, file + " belongs to another backup");
+        require(RecordFile.read(file, SavedRows.class, consumer) == version, file + " belongs to another backup");
     }
 
     /**

@@ -17,8 +17,6 @@ final class JvmOptions {
 
     private static final long MIN_HEAP_FOR_CONCURRENT_MB = 150;
     private static final long MIN_HEAP_FOR_ZGC_MB = 1000;
-    /** Most workers of a crowd use a fraction of this, but the few that gather a run's first fill need it. */
-    private static final long CROWDED_HEAP_MB = 640;
 
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
     private static final int QUIET_CONTROLLER_NODES = 100;
@@ -31,11 +29,10 @@ final class JvmOptions {
 
     /** The settings {@code java_options} and {@code java_options.ROLE} come last, so they override the rest. */
     static List<String> of(NodeSpec node, ClusterConfig config, Machine whole) {
-        boolean crowded = isCrowded(node, config, whole);
-        long heapMb = Math.max(MemoryPlan.heapMb(node, config, whole), crowded ? CROWDED_HEAP_MB : 0);
+        long heapMb = MemoryPlan.heapMb(node, config, whole);
         Machine machine = config.runsInOneFolder()
                 ? whole
-                : whole.asRoomyAsFor(MemoryPlan.neighbours(node, config).size());
+                : whole.asRoomyAsFor(MemoryPlan.atWork(node, config).size());
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + (heapMb + REQUEST_ROOM_MB) + "m",
                 "-Xss8m", // Planning recurses, and frames are biggest before the compilers have finished.
@@ -55,10 +52,10 @@ final class JvmOptions {
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        options.addAll(crowded ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
-        options.addAll(crowded ? FIRST_COMPILER : compiler(node.role(), config, machine));
-        if (crowded) {
-            options.add("-XX:ActiveProcessorCount=1");
+        options.addAll(collector(node.role(), heapMb, machine));
+        options.addAll(compiler(node.role(), config, machine));
+        if (node.role() == Role.WORKER) {
+            options.addAll(forWorker(whole));
         }
         options.addAll(sharedClasses(options.contains(ZGC)));
         for (ClusterSetting<String> setting : List.of(
@@ -77,13 +74,12 @@ final class JvmOptions {
         return options;
     }
 
-    /** Workers that outnumber their machine's cores get no threads that collect or optimise in the background. */
-    static boolean isCrowded(NodeSpec node, ClusterConfig config, Machine machine) {
-        return node.role() == Role.WORKER
-                && config.nodes().stream()
-                                .filter(each -> each.role() == Role.WORKER && each.distanceTo(node) == 0)
-                                .count()
-                        > machine.cores();
+    /** A worker may stand by for good, or fill a run on every core and then stand by again. */
+    private static List<String> forWorker(Machine machine) {
+        return List.of(
+                "-Xms32m",
+                "-XX:ParallelGCThreads=" + Math.clamp(machine.cores() / 4, 4, 16),
+                "-XX:G1PeriodicGCInterval=120000");
     }
 
     /** The launcher's archive, once it has made it. Moving it in memory would give each node a private copy. */

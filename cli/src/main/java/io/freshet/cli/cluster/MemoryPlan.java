@@ -4,6 +4,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Divides a machine's memory among the heaps of its nodes. Each role's need comes first, and is what it takes at 40,000
@@ -25,8 +26,6 @@ final class MemoryPlan {
     /** The collector's tables, and the filters and indexes of what is on disk, are outside the heap too. */
     private static final double HEAP_WITH_TABLES = 1.125;
 
-    private static final int WORKERS_FOR_A_FAIR_SHARE = 12;
-
     /** A few nodes may all fill their heaps at once, where two dozen never do. */
     private static final double HEAPS_PART_OF_MEMORY = 0.8;
 
@@ -41,8 +40,9 @@ final class MemoryPlan {
                 ? (machine.memoryMb() - (machine.isSmall() ? SMALL_JVM_MB : JVM_MB) * neighbours.size())
                         / HEAP_WITH_TABLES
                 : machine.memoryMb() * HEAPS_PART_OF_MEMORY;
-        List<Claim> all =
-                neighbours.stream().map(each -> claimOf(each.role(), config)).toList();
+        List<Claim> all = atWork(node, config).stream()
+                .map(each -> claimOf(each.role(), config))
+                .toList();
         double needs = all.stream().mapToDouble(Claim::needMb).sum();
         double shares = all.stream().mapToDouble(Claim::share).sum();
         Claim own = claimOf(node.role(), config);
@@ -50,8 +50,17 @@ final class MemoryPlan {
         return Math.clamp((long) heapMb, MIN_HEAP_MB, MAX_HEAP_MB);
     }
 
+    /** The nodes on its machine, less the workers that only stand by. Any of those may take the place of one at work. */
+    static List<NodeSpec> atWork(NodeSpec node, ClusterConfig config) {
+        List<NodeSpec> all = neighbours(node, config);
+        return Stream.concat(
+                        all.stream().filter(each -> each.role() != Role.WORKER),
+                        all.stream().filter(each -> each.role() == Role.WORKER).limit(NodeSpec.WORKERS_AT_WORK))
+                .toList();
+    }
+
     /** The nodes on its machine, itself included. */
-    static List<NodeSpec> neighbours(NodeSpec node, ClusterConfig config) {
+    private static List<NodeSpec> neighbours(NodeSpec node, ClusterConfig config) {
         return config.nodes().stream()
                 .filter(other -> other.machine().equals(node.machine()))
                 .toList();
@@ -65,8 +74,9 @@ final class MemoryPlan {
             case CAPTURE -> config.sources().isEmpty() ? new Claim(1000, 15) : new Claim(MIN_HEAP_MB, 2);
             case WORKER -> {
                 // Where a machine has only some of the nodes, its few workers can't be given half of it.
-                int workers =
-                        config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
+                int workers = config.runsInOneFolder()
+                        ? Math.min(config.names(Role.WORKER).size(), NodeSpec.WORKERS_AT_WORK)
+                        : NodeSpec.WORKERS_AT_WORK;
                 yield new Claim(7000.0 / workers, 50.0 / workers);
             }
             case CONTROLLER, TOOL -> new Claim(MIN_HEAP_MB, 1);

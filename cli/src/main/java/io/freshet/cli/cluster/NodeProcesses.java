@@ -24,13 +24,6 @@ public final class NodeProcesses {
     private static final long MAX_LOG_BYTES = 64 << 20;
     private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
 
-    /**
-     * Runs a command at a low priority. A crowd of workers that all wake at each moment would otherwise starve the few
-     * nodes that commits pass through. Linux may share the processors out by session first, so that is lowered too.
-     */
-    private static final List<String> YIELDING =
-            List.of("sh", "-c", "echo 10 2>/dev/null >/proc/self/autogroup; exec nice -n 10 \"$@\"", "sh");
-
     /** Stops a process until the shell's input ends, which it does however this process ends. */
     private static final String PAUSE = "trap '' HUP INT TERM; kill -s STOP $0 || exit; read -r _; kill -s CONT $0";
 
@@ -100,9 +93,6 @@ public final class NodeProcesses {
         List<String> command = new ArrayList<>(List.of("setsid"));
         command.addAll(prefix);
         Machine machine = Machine.current().plannedFor(config);
-        if (JvmOptions.isCrowded(spec, config, machine)) {
-            command.addAll(YIELDING);
-        }
         command.add(System.getProperty("java.home") + "/bin/java");
         command.addAll(JvmOptions.of(spec, config, machine));
         command.addAll(moreJvmOptions);

@@ -10,15 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Gives each worker of a local cluster one core of its own, and all other processes the rest. It needs Linux. */
+/** Gives each worker of a local cluster cores of its own, and all other processes the rest. It needs Linux. */
 public record Pinning(List<String> workerCores, List<String> otherCores) {
     private static final String ALLOWED = "Cpus_allowed_list:";
 
     /** The workers get the last of the cores that this process may use. */
-    public static Pinning forWorkers(int workers) throws IOException {
+    public static Pinning forWorkers(int workers, int coresEach) throws IOException {
         List<String> cores = Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(ALLOWED))
                 .flatMap(line ->
@@ -28,11 +29,16 @@ public record Pinning(List<String> workerCores, List<String> otherCores) {
                                 Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                         .mapToObj(Integer::toString))
                 .toList();
-        int others = cores.size() - workers;
+        int others = cores.size() - workers * coresEach;
         require(
                 others > 0,
                 workers + " workers and the other nodes need more than this machine's " + cores.size() + " cores");
-        return new Pinning(cores.subList(others, cores.size()), cores.subList(0, others));
+        return new Pinning(
+                cores.subList(others, cores.size()).stream()
+                        .gather(Gatherers.windowFixed(coresEach))
+                        .map(own -> String.join(",", own))
+                        .toList(),
+                cores.subList(0, others));
     }
 
     public void apply(LocalCluster cluster) throws IOException {

@@ -12,7 +12,6 @@ import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
-import io.freshet.source.SourceReader.TableRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,7 +127,7 @@ class WholeBackupTest {
     private BackupFolder backup(String name, long position) throws IOException {
         BackupFolder made = new BackupFolder(Files.createDirectory(scratch.resolve(name)));
         config.save(made.configFile());
-        new RecordFile<>(made.rowsFile("a"), TableRows.class).close();
+        new RecordFile<>(made.rowsFile("a"), SavedRows.class).close();
         for (int shard : List.of(1, 2)) {
             Files.writeString(Files.createDirectory(made.shardFolder(shard)).resolve("log"), name);
         }

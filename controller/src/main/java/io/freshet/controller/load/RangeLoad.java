@@ -5,17 +5,20 @@ import java.util.List;
 /**
  * What one key range cost in the last second or so.
  *
- * @param cores the CPU time of its thread, for each second, smoothed over a few
- * @param dataflowCores the part of that which its operators took, without exchanging or publishing
+ * @param cores the CPU time of its loop and its slices, for each second, smoothed over a few
+ * @param dataflowCores the part of that which its slices took, without reading or publishing
+ * @param busiestSliceCores the most that one of them took
  * @param rowsPerSecond the rows that it read from replicas, where an update counts as two
  * @param stateLimitBytes the state at which it would be stopped
  * @param stepMicros the median time of a step, once every range had its input
  * @param isSteady whether it was filled and had caught up for all of that time
  * @param filledRows the rows of its snapshot that it has read
+ * @param half if it has outgrown its worker, views that would take about half of its cost to another group. There may be none.
  */
 public record RangeLoad(
         double cores,
         double dataflowCores,
+        double busiestSliceCores,
         long rowsPerSecond,
         long stateBytes,
         long stateLimitBytes,
@@ -23,8 +26,9 @@ public record RangeLoad(
         List<HotKey> hotKeys,
         boolean isSteady,
         long filledRows,
-        ViewShares shares) {
+        ViewShares shares,
+        List<Long> half) {
     /** That of a range which has yet to report. */
     public static final RangeLoad UNKNOWN =
-            new RangeLoad(0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE);
+            new RangeLoad(0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of());
 }

@@ -1,6 +1,8 @@
 package io.freshet.controller.placement;
 
 import io.freshet.controller.load.RunLoad;
+import io.freshet.controller.load.ViewLoad;
+import java.util.List;
 
 /**
  * What one copy of a group needs, as measured or, before that, as guessed.
@@ -12,7 +14,8 @@ record Demand(long rows, int views, double cores, long stateBytes, double stateL
     /** Lumen's groups, whose every row changes about once in four minutes, cost about this for each unit of size. */
     private static final double CORES_A_SIZE = 3e-9;
 
-    private static final long BYTES_A_ROW = 100;
+    /** What stays on the heap once the rest has gone to files. */
+    private static final long BYTES_A_ROW = 25;
     /** Machines usually have about this much memory for each core, which makes the two comparable. */
     private static final double BYTES_A_CORE = 4L << 30;
     /** What a range costs however little it has to do. */
@@ -21,6 +24,17 @@ record Demand(long rows, int views, double cores, long stateBytes, double stateL
     static Demand guessed(long rows, int views, long rangeLimitBytes) {
         long bytes = BYTES_A_ROW * rows;
         return new Demand(rows, views, CORES_A_SIZE * size(rows, views), bytes, (double) bytes / rangeLimitBytes);
+    }
+
+    /** For a new group, some of whose views have been measured in others. */
+    static Demand regrouped(long rows, int views, List<ViewLoad> measured, long rangeLimitBytes) {
+        Demand guess = guessed(rows, views, rangeLimitBytes);
+        double cores = Math.max(
+                guess.cores, measured.stream().mapToDouble(ViewLoad::cores).sum());
+        long bytes = Math.max(
+                guess.stateBytes,
+                measured.stream().mapToLong(ViewLoad::stateBytes).sum());
+        return new Demand(rows, views, cores, bytes, (double) bytes / rangeLimitBytes);
     }
 
     static Demand measured(long rows, RunLoad load) {
@@ -39,11 +53,6 @@ record Demand(long rows, int views, double cores, long stateBytes, double stateL
     /** The weight of each range, if there are this many. */
     double weightOver(int ranges) {
         return weight(cores / ranges, stateBytes / ranges);
-    }
-
-    /** A measure of its work that doesn't move with the load. */
-    double size() {
-        return size(rows, views);
     }
 
     Demand times(double factor) {

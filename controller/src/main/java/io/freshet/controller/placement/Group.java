@@ -145,6 +145,15 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
                 .toList();
     }
 
+    /** Its views in two groups that would each cost much less, if its speaker has found such. */
+    List<List<Long>> halves() {
+        Set<Long> half =
+                new HashSet<>(speaker().load().ranges().getFirst().load().half());
+        List<Long> first = views.stream().filter(half::contains).toList();
+        List<Long> second = views.stream().filter(view -> !half.contains(view)).toList();
+        return first.isEmpty() || second.isEmpty() ? List.of() : List.of(first, second);
+    }
+
     boolean isMoving() {
         return members.stream().anyMatch(member -> successorOf(member).isPresent());
     }

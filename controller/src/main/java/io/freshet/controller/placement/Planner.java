@@ -138,10 +138,13 @@ public final class Planner {
                 groups.removeAll(replaced);
                 maintain(sources, groups);
             });
+            if (shortages.isEmpty()
+                    && stopped.isEmpty()
+                    && now.minus(examinedAt).compareTo(EXAMINE_EVERY) >= 0) {
+                rebalance();
+            }
             if (!shortages.isEmpty()) {
                 started.addAll(new RunFactory(situation, shortages, copies, random).complete(shortages));
-            } else if (stopped.isEmpty() && now.minus(examinedAt).compareTo(EXAMINE_EVERY) >= 0) {
-                rebalance();
             }
             started.forEach(run -> startedAt.put(run.id(), now));
             stopped.forEach(startedAt::remove);
@@ -259,7 +262,19 @@ public final class Planner {
         private boolean isMergeable(Group group) {
             return !group.isBroken()
                     && group.stepMicros() < SLOW_STEP_MICROS
+                    && hasRoomToGrow(group)
                     && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
+        }
+
+        /** Whether its workers could take as much again. If not, a merged group might soon be halved. */
+        private boolean hasRoomToGrow(Group group) {
+            Member speaker = group.speaker();
+            List<WorkerId> workers = speaker.run().workers();
+            return !speaker.isMeasured()
+                    || !situation
+                            .capacities()
+                            .apply(workers.getFirst())
+                            .isBusyWith(2 * speaker.load().cores() / workers.size());
         }
 
         /** A merge would keep a draft from its switch for the time of another fill, and a retired definition is about to go. */
@@ -360,7 +375,10 @@ public final class Planner {
             Run old = move.member().run();
             rebalancer.forget(old);
             LOG.info("Moving run {} of group {}, because {}", old.id(), group.id(), move.reason());
-            if (move.to().isEmpty()) {
+            if (move.reason() == Rebalancer.Reason.HALVE) {
+                group.halves().forEach(half -> startGroup(half, latest));
+                mergeAfter = now.plus(MERGE_AFTER_BREAK);
+            } else if (move.to().isEmpty()) {
                 stopped.add(old.id());
             } else {
                 started.add(factory.place(

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Finds runs that work, but would be better elsewhere or with another number of ranges. A move costs a fill, so its
+ * Finds runs that work, but would be better elsewhere or with another width. A move costs a fill, so its
  * reason must have held for some time, and it must gain enough that the move back has no reason.
  */
 final class Rebalancer {
@@ -24,9 +24,10 @@ final class Rebalancer {
         OUTGROWN(0, "its tables have outgrown its plan"),
         CROWDING(1, "it leaves no workers for a standby"),
         OVERLAP(1, "one failure would stop it and another copy"),
-        HOT_KEY(1, "a hot key overloads one of its ranges"),
+        HOT_KEY(1, "a hot key overloads one of its slices"),
+        HALVE(1, "its views together need more than its workers have"),
         SPLIT(1, "it needs more key ranges"),
-        IDLE_WORKER(1, "a worker computes for no lease"),
+        RESLICE(1, "it needs more slices"),
         IMBALANCE(2, "other workers have less to do"),
         MERGE(6, "it needs fewer key ranges");
 
@@ -46,7 +47,7 @@ final class Rebalancer {
         }
     }
 
-    /** @param to where the run's successor goes; nowhere if a draining worker's copy has no place left */
+    /** @param to where the run's successor goes; nowhere if a draining worker's copy has no place left, or if its group is halved */
     record Move(Member member, Reason reason, List<Seat> to) {}
 
     private record Wish(Reason reason, Duration since) {}
@@ -110,7 +111,7 @@ final class Rebalancer {
                     .map(Member::run)
                     .filter(run -> run.id() != member.run().id())
                     .toList());
-            this.target = sizing.target(group.id(), primary);
+            this.target = sizing.ranges(group.id());
         }
 
         Optional<Move> bestMove() {
@@ -140,19 +141,22 @@ final class Rebalancer {
         }
 
         private Optional<Move> resize(List<Seat> fresh) {
-            if (fresh.size() > current.size() && sizing.isTooNarrow(group.id(), primary, current.size())) {
+            if (primary
+                    && sizing.isStrained(group.id(), current.size())
+                    && sizing.mostRanges() > current.size()
+                    && !group.halves().isEmpty()) {
+                return move(Reason.HALVE, List.of());
+            }
+            // A standby waits to see whether its group is halved.
+            if (fresh.size() > current.size()
+                    && sizing.isTooNarrow(group.id(), current.size())
+                    && (primary || group.halves().isEmpty())) {
                 return move(Reason.SPLIT, fresh);
             }
-            if (primary && sizing.spreads()) {
-                // The group whose share an idle worker is may have its standby there, so others may go over theirs.
-                List<Seat> unshared = choose(Math.min(target + Math.ceilDiv(target, 4), sizing.mostRanges())).stream()
-                        .filter(seat -> seat.primaries == 0)
-                        .toList();
-                if (unshared.size() > current.size() && isAsFarApart(unshared)) {
-                    return move(Reason.IDLE_WORKER, unshared);
-                }
+            if (sizing.lacksSlices(member.run(), current)) {
+                return move(Reason.RESLICE, current);
             }
-            return sizing.isTooWide(group.id(), primary, current.size()) ? move(Reason.MERGE, fresh) : Optional.empty();
+            return sizing.isTooWide(group.id(), current.size()) ? move(Reason.MERGE, fresh) : Optional.empty();
         }
 
         /** The same number of ranges on other workers. */
@@ -161,10 +165,8 @@ final class Rebalancer {
             if (elsewhere.size() < current.size() || !isAsFarApart(elsewhere)) {
                 return Optional.empty();
             }
-            if (primary && Seat.withoutPrimary(elsewhere) > Seat.withoutPrimary(current)) {
-                return move(Reason.IDLE_WORKER, elsewhere);
-            }
-            double gain = (Seat.totalLoad(current) - Seat.totalLoad(elsewhere)) / current.size();
+            double gain =
+                    factory.seating().competition(current) - factory.seating().competition(elsewhere);
             double least = Math.max(
                     LEAST_GAIN_CORES, LEAST_GAIN_SHARE * factory.seating().meanLoad());
             return gain >= least ? move(Reason.IMBALANCE, elsewhere) : Optional.empty();

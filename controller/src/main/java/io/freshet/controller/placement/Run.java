@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param primary whether it is meant to hold the leases, rather than to stand by
  * @param replaces the run of its group that stops once this one can take its place, or {@link #NONE}
  * @param resumes the run whose checkpoint at {@code start} takes the place of a snapshot; null if it is filled
+ * @param sliceCount for {@link #slices}; null in a run that an earlier release placed
  */
 public record Run(
         long id,
@@ -30,9 +31,15 @@ public record Run(
         List<HotKey> hotKeys,
         boolean primary,
         long replaces,
-        @Nullable Long resumes) {
+        @Nullable Long resumes,
+        @Nullable Integer sliceCount) {
     /** The id of no run. */
     public static final long NONE = 0;
+
+    /** Into how many slices each key range is cut. That many threads of its worker can compute it at once. */
+    public int slices() {
+        return sliceCount == null ? 1 : sliceCount;
+    }
 
     public List<String> sources() {
         return start.frontier().sources();
@@ -40,7 +47,7 @@ public record Run(
 
     /** A run of the same dataflow that goes on from this one's checkpoint, on later lives of its workers. */
     Run resumedAt(Moment checkpoint, long newId, List<WorkerId> lives) {
-        return new Run(newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id);
+        return new Run(newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id, sliceCount);
     }
 
     public List<String> workerNames() {

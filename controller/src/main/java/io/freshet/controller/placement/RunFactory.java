@@ -1,7 +1,9 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.ViewLoad;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.core.Moment;
 import io.freshet.plan.Plan;
@@ -34,24 +36,21 @@ final class RunFactory {
     private final int copies;
     private final RandomGenerator random;
     private final Seating seating;
+    private final Capacity capacity;
     private final Sizing sizing;
 
     RunFactory(Situation situation, List<Shortage> shortages, int copies, RandomGenerator random) {
         this.situation = situation;
         this.copies = copies;
         this.random = random;
-        this.seating = new Seating(situation.workers(), situation.config(), copies);
+        this.seating = new Seating(situation, copies);
+        this.capacity = situation.leastCapacity();
         Map<Long, Demand> demands = new TreeMap<>();
         Set<Long> regrouped = new HashSet<>();
         for (Shortage shortage : shortages) {
             if (shortage.group() >= situation.nextGroup()) {
                 regrouped.addAll(shortage.views());
-                demands.put(
-                        shortage.group(),
-                        Demand.guessed(
-                                total(rowsRead(shortage.views())),
-                                shortage.views().size(),
-                                situation.rangeLimitBytes()));
+                demands.put(shortage.group(), demandOf(shortage.views()));
             }
         }
         // After an eviction two groups can overlap, so one that is being repaired may lose all its views to a new one.
@@ -62,7 +61,7 @@ final class RunFactory {
                         regrouped.isEmpty() || !regrouped.containsAll(group.views()) || repaired.contains(group.id()))
                 .toList();
         lasting.forEach(group -> demands.put(group.id(), demandOf(group)));
-        this.sizing = new Sizing(situation.config(), demands, seating.openWorkers(), seating.mostRanges());
+        this.sizing = new Sizing(situation.config(), demands, capacity.cores(), seating.mostRanges());
         lasting.forEach(group -> group.staying().forEach(member -> count(group, member, 1)));
     }
 
@@ -76,11 +75,12 @@ final class RunFactory {
 
     /**
      * The runs that bring groups up to their number of copies, as far as there are workers for them. All the primaries
-     * go first, biggest first, so that between them they reach every worker.
+     * go first, biggest first, so that they share workers as little as can be.
      */
     List<Run> complete(List<Shortage> shortages) {
         List<Shortage> biggestFirst = shortages.stream()
-                .sorted(Comparator.comparingInt(shortage -> -sizing.target(shortage.group(), true)))
+                .sorted(Comparator.comparingDouble(
+                        shortage -> -sizing.demand(shortage.group()).weightOver(1)))
                 .toList();
         Map<Long, List<Run>> runsOfGroup = new HashMap<>();
         List<Run> started = new ArrayList<>();
@@ -91,10 +91,7 @@ final class RunFactory {
                 boolean primary = runs.stream().noneMatch(Run::primary);
                 if (runs.size() < copies && (primary || copy > 0)) {
                     List<Seat> seats = seating.choose(
-                            sizing.target(shortage.group(), primary),
-                            primary,
-                            footprint(runs),
-                            copies - runs.size() - 1);
+                            sizing.ranges(shortage.group()), primary, footprint(runs), copies - runs.size() - 1);
                     if (!seats.isEmpty()) {
                         runs.add(place(shortage.group(), shortage.views(), shortage.start(), seats, primary, Run.NONE));
                         started.add(runs.getLast());
@@ -107,10 +104,7 @@ final class RunFactory {
 
     /** A run on these workers, which is counted toward their load. */
     Run place(long group, List<Long> views, Moment start, List<Seat> seats, boolean primary, long replaces) {
-        for (Seat seat : seats) {
-            seat.load += sizing.demand(group).weightOver(seats.size());
-            seat.primaries += primary ? 1 : 0;
-        }
+        seats.forEach(seat -> seat.count(sizing.demand(group).weightOver(seats.size()), primary, 1));
         List<HotKey> hotKeys = situation.groups().stream()
                 .filter(each -> each.id() == group)
                 .flatMap(each -> Skew.keysToSpread(each).stream())
@@ -126,7 +120,8 @@ final class RunFactory {
                 hotKeys,
                 primary,
                 replaces,
-                null);
+                null,
+                sizing.slices(group, seats));
     }
 
     /** Adds a run to its workers' load or, with a {@code sign} of -1, takes it off. */
@@ -140,8 +135,7 @@ final class RunFactory {
             double weight = measured
                     ? Demand.weight(load.cores(), load.stateBytes())
                     : sizing.demand(group.id()).weightOver(seats.size());
-            seats.get(range).load += sign * weight;
-            seats.get(range).primaries += primary ? sign : 0;
+            seats.get(range).count(weight, primary, sign);
         }
     }
 
@@ -166,7 +160,20 @@ final class RunFactory {
                 .sum();
         return speaker.isMeasured()
                 ? Demand.measured(rows, speaker.load())
-                : Demand.guessed(rows, group.views().size(), situation.rangeLimitBytes());
+                : Demand.guessed(rows, group.views().size(), capacity.rangeBytes());
+    }
+
+    private Demand demandOf(List<Long> views) {
+        Set<Long> wanted = new HashSet<>(views);
+        Map<Long, ViewLoad> known = ViewLoad.byView(situation.groups().stream()
+                .filter(group -> group.views().stream().anyMatch(wanted::contains))
+                .map(Group::speaker)
+                .filter(Member::isMeasured)
+                .map(Member::load)
+                .toList());
+        List<ViewLoad> measured =
+                views.stream().filter(known::containsKey).map(known::get).toList();
+        return Demand.regrouped(total(rowsRead(views)), views.size(), measured, capacity.rangeBytes());
     }
 
     private Map<Long, Long> rowsRead(Collection<Long> views) {

@@ -1,10 +1,11 @@
 package io.freshet.controller.placement;
 
-import java.util.Collection;
+import io.freshet.controller.load.Capacity;
 
 /** A live worker, where it stands, and the work that one round of planning has counted on it. */
 final class Seat {
     final WorkerId worker;
+    final Capacity capacity;
     final String machine;
     final String zone;
     /** False while it drains. */
@@ -12,21 +13,23 @@ final class Seat {
 
     /** The weight of its ranges, in cores. */
     double load;
+
+    int ranges;
     /** How many of its ranges are of primary runs. */
     int primaries;
 
-    Seat(WorkerId worker, String machine, String zone, boolean open) {
+    Seat(WorkerId worker, Capacity capacity, String machine, String zone, boolean open) {
+        this.capacity = capacity;
         this.worker = worker;
         this.machine = machine;
         this.zone = zone;
         this.open = open;
     }
 
-    static double totalLoad(Collection<Seat> seats) {
-        return seats.stream().mapToDouble(seat -> seat.load).sum();
-    }
-
-    static long withoutPrimary(Collection<Seat> seats) {
-        return seats.stream().filter(seat -> seat.primaries == 0).count();
+    /** Counts a range of this weight or, with a {@code sign} of -1, takes it off. */
+    void count(double weight, boolean primary, int sign) {
+        load += sign * weight;
+        ranges += sign;
+        primaries += primary ? sign : 0;
     }
 }

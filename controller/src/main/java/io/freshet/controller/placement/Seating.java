@@ -1,7 +1,6 @@
 package io.freshet.controller.placement;
 
 import io.freshet.controller.placement.Footprint.Overlap;
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.util.ArrayList;
@@ -16,26 +15,33 @@ import java.util.function.Function;
 
 /**
  * Chooses the workers of a run. Before all else it keeps the copies of a group apart: never on one worker, and where
- * there is a choice not on one machine, and then not in one zone. Next a primary run takes the workers that have no
- * other, and last comes the least load. Ties go to neighbours, so a run depends on few machines.
+ * there is a choice not on one machine, and then not in one zone. Next it keeps to the few workers of a machine that have its memory, then a primary
+ * takes the workers that have no other, and last comes the least load.
  */
 final class Seating {
+    /** Workers of one machine share its cores, though not their heaps. */
+    private static final double NEIGHBOURS_WEIGHT = 0.5;
+
+    private final Map<String, List<Seat>> machines = new HashMap<>();
     private final Map<WorkerId, Seat> seats = new HashMap<>();
     private final List<Seat> open = new ArrayList<>();
     private final int copies;
     /** The workers of each copy, if whole machines are dealt to them as evenly as can be. Fewest first. */
     private final int[] dealt;
 
-    Seating(List<WorkerId> live, ClusterConfig config, int copies) {
+    Seating(Situation situation, int copies) {
         Map<String, WorkerId> byName = new HashMap<>();
-        live.forEach(worker -> byName.put(worker.name(), worker));
-        for (NodeSpec node : config.nodes()) {
+        situation.workers().forEach(worker -> byName.put(worker.name(), worker));
+        for (NodeSpec node : situation.config().nodes()) {
             WorkerId worker = byName.get(node.name());
             if (worker != null && node.role() == Role.WORKER) {
-                Seat seat = new Seat(worker, node.machine(), node.zone(), !node.draining());
+                Seat seat = new Seat(
+                        worker, situation.capacities().apply(worker), node.machine(), node.zone(), !node.draining());
                 seats.put(worker, seat);
                 if (seat.open) {
                     open.add(seat);
+                    machines.computeIfAbsent(seat.machine, _ -> new ArrayList<>())
+                            .add(seat);
                 }
             }
         }
@@ -50,12 +56,18 @@ final class Seating {
                 });
     }
 
-    int openWorkers() {
-        return open.size();
+    /** Of the workers that have any. */
+    double meanLoad() {
+        return open.stream()
+                .filter(seat -> seat.ranges > 0)
+                .mapToDouble(seat -> seat.load)
+                .average()
+                .orElse(0);
     }
 
-    double meanLoad() {
-        return Seat.totalLoad(open) / Math.max(open.size(), 1);
+    /** The mean of what a range on each of these workers would compete with. */
+    double competition(List<Seat> some) {
+        return some.stream().mapToDouble(this::competition).average().orElse(0);
     }
 
     /** The most ranges that a run can have and leave room for its other copies, which may get half as many. */
@@ -79,18 +91,55 @@ final class Seating {
         open.forEach(seat -> byOverlap
                 .computeIfAbsent(others.overlap(seat), _ -> new ArrayList<>())
                 .add(seat));
-        Comparator<Seat> preference = Comparator.comparing((Seat seat) -> primary && seat.primaries > 0)
-                .thenComparingDouble(seat -> seat.load);
         List<Seat> pool = new ArrayList<>();
         for (Overlap overlap : List.of(Overlap.NONE, Overlap.ZONE, Overlap.MACHINE)) {
             if (overlap == Overlap.MACHINE ? pool.isEmpty() : pool.size() < ranges * (1 + copiesToCome)) {
-                byOverlap.getOrDefault(overlap, List.of()).stream()
-                        .sorted(preference)
-                        .forEach(pool::add);
+                pool.addAll(bestFirst(byOverlap.getOrDefault(overlap, List.of()), primary));
             }
         }
         int wanted = Math.min(ranges, pool.size() - Math.min(copiesToCome, Math.max(pool.size() - 1, 0)));
         return leavingRoom(pool, wanted, copiesToCome * Math.clamp(dealt[0], 1, Math.max(wanted, 1)));
+    }
+
+    /** A run has several ranges because one machine is too small for it, so the machines take turns. */
+    private List<Seat> bestFirst(List<Seat> some, boolean primary) {
+        Map<String, Double> loads = new HashMap<>();
+        Set<String> staffed = new HashSet<>();
+        machines.forEach((machine, workers) -> {
+            loads.put(machine, totalLoad(workers));
+            if (isFullyStaffed(workers)) {
+                staffed.add(machine);
+            }
+        });
+        Comparator<Seat> sparesLast = Comparator.comparing(seat -> seat.ranges == 0 && staffed.contains(seat.machine));
+        List<Seat> sorted = new ArrayList<>(some);
+        sorted.sort(sparesLast
+                .thenComparing(seat -> primary && seat.primaries > 0)
+                .thenComparingDouble(seat -> competition(seat, loads.getOrDefault(seat.machine, 0.0))));
+        Map<String, Integer> taken = new HashMap<>();
+        Map<Seat, Integer> turns = new HashMap<>();
+        sorted.forEach(seat -> turns.put(seat, taken.merge(seat.machine, 1, Integer::sum)));
+        sorted.sort(sparesLast.thenComparingInt(seat -> turns.getOrDefault(seat, 0)));
+        return sorted;
+    }
+
+    /** Whether as many of a machine's workers are at work as its memory is planned for, and one of them can take more. */
+    private static boolean isFullyStaffed(List<Seat> machine) {
+        List<Seat> atWork = machine.stream().filter(seat -> seat.ranges > 0).toList();
+        return atWork.size() >= NodeSpec.WORKERS_AT_WORK
+                && atWork.stream().anyMatch(seat -> !seat.capacity.isBusyWith(seat.load));
+    }
+
+    private double competition(Seat seat) {
+        return competition(seat, totalLoad(machines.getOrDefault(seat.machine, List.of(seat))));
+    }
+
+    private static double competition(Seat seat, double machineLoad) {
+        return seat.load + NEIGHBOURS_WEIGHT * (machineLoad - seat.load);
+    }
+
+    private static double totalLoad(List<Seat> some) {
+        return some.stream().mapToDouble(seat -> seat.load).sum();
     }
 
     /** The first seats of the pool that leave {@code room} others in other zones, or else on other machines. */

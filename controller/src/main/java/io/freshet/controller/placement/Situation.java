@@ -1,16 +1,18 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.Capacity;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The cluster as it stands.
  *
  * @param nextGroup the least id for a new group; ids order groups by age
  * @param workers those that are live
- * @param rangeLimitBytes the most state that a range may hold on the smallest of them
+ * @param capacities what each of them can give
  * @param config says where each worker is, and which are draining
  * @param tableRows the rows of each table, by its id
  */
@@ -19,6 +21,11 @@ public record Situation(
         List<Group> groups,
         long nextGroup,
         List<WorkerId> workers,
-        long rangeLimitBytes,
+        Function<WorkerId, Capacity> capacities,
         ClusterConfig config,
-        Map<Long, Long> tableRows) {}
+        Map<Long, Long> tableRows) {
+    /** What any of the workers can give. */
+    Capacity leastCapacity() {
+        return workers.stream().map(capacities).reduce(Capacity::least).orElse(Capacity.UNKNOWN);
+    }
+}

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -31,7 +32,7 @@ public final class Workers {
         final Map<Long, RangeLoad> loads = new HashMap<>();
         Duration silentAt = Duration.ZERO;
         boolean connected = true;
-        long rangeLimitBytes;
+        Capacity capacity = Capacity.UNKNOWN;
 
         Worker(WorkerId id) {
             this.id = id;
@@ -57,14 +58,14 @@ public final class Workers {
     }
 
     /** Files a report. A range whose load isn't given keeps the last. */
-    public void heard(WorkerId id, long rangeLimitBytes, Collection<RangeReport> reports, Map<Long, RangeLoad> loads) {
+    public void heard(WorkerId id, Capacity capacity, Collection<RangeReport> reports, Map<Long, RangeLoad> loads) {
         if (!allCalled() && !byName.containsKey(id.name())) {
             lastNewcomerAt = now;
         }
         Worker worker = byName.compute(id.name(), (_, old) -> old != null && old.id.equals(id) ? old : new Worker(id));
         worker.silentAt = now.plus(patience);
         worker.connected = true;
-        worker.rangeLimitBytes = rangeLimitBytes;
+        worker.capacity = capacity;
         worker.ranges.clear();
         reports.forEach(report -> worker.ranges.put(report.run(), report));
         worker.loads.putAll(loads);
@@ -95,13 +96,9 @@ public final class Workers {
                 .toList();
     }
 
-    /** The most state that a range may hold on the smallest live worker. */
-    public long rangeLimitBytes() {
-        return byName.values().stream()
-                .filter(this::isLive)
-                .mapToLong(worker -> worker.rangeLimitBytes)
-                .min()
-                .orElse(Long.MAX_VALUE);
+    public Capacity capacity(WorkerId id) {
+        Worker worker = byName.get(id.name());
+        return worker == null ? Capacity.UNKNOWN : worker.capacity;
     }
 
     public RunHealth health(Run run) {

@@ -1,5 +1,6 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's session with the controller's leader: reports go up, and orders come down. */
 public final class Work {
     public static final Protocol<Report, Orders> PROTOCOL =
-            Protocol.of("controller/work", 3, Report.class, Orders.class);
+            Protocol.of("controller/work", 4, Report.class, Orders.class);
     /** How often a range measures its load. */
     public static final Duration LOAD_PERIOD = Duration.ofSeconds(1);
 
@@ -23,13 +24,12 @@ public final class Work {
     /**
      * Every key range that the worker has, the failed ones too.
      *
-     * @param rangeLimitBytes the most state that it lets one range hold
      * @param loads by run; most reports have none
      * @param saved all its checkpoints, or null if they are as last reported in this session
      */
     public record Report(
             WorkerId worker,
-            long rangeLimitBytes,
+            Capacity capacity,
             List<RangeReport> ranges,
             Map<Long, RangeLoad> loads,
             @Nullable List<SavedRange> saved) {}

@@ -1,6 +1,7 @@
 package io.freshet.controller.placement;
 
 import io.freshet.controller.Definitions;
+import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
@@ -42,13 +43,17 @@ final class FakeCluster {
     final MomentLog moments = new MomentLog();
     final List<WorkerId> alive = new ArrayList<>();
     final Map<Long, Long> tableRows = new HashMap<>();
-    /** The CPU time of one copy of the group that has a view, by the view's id. */
+    /** The CPU time that each view adds to one copy of its group, by the view's id. */
     final Map<Long, Double> cores = new HashMap<>();
 
     ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.controller(1, "controller", 1)));
     Catalog catalog = Catalog.empty(SOURCES);
     Placement placement = Placement.EMPTY;
-    long rangeLimitBytes = Long.MAX_VALUE;
+    Capacity capacity = new Capacity(1, Long.MAX_VALUE);
+
+    /** The views that share no operators with the others. */
+    List<Long> apart = List.of();
+
     List<HotKey> hotKeys = List.of();
     long brokenView;
 
@@ -121,13 +126,7 @@ final class FakeCluster {
                     .filter(group -> !heirsLag || !group.isPublishing())
                     .forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
             Placement.Change change = planner.plan(new Situation(
-                    catalog,
-                    groups,
-                    placement.nextGroup(),
-                    workers.live(),
-                    workers.rangeLimitBytes(),
-                    config,
-                    tableRows));
+                    catalog, groups, placement.nextGroup(), workers.live(), workers::capacity, config, tableRows));
             runsStarted += change.started().size();
             placement = placement.apply(change);
         }
@@ -150,7 +149,7 @@ final class FakeCluster {
         for (WorkerId worker : alive) {
             Map<Long, RangeLoad> loads = new HashMap<>();
             placement.runs().forEach(run -> loads.put(run.id(), loadOf(run, worker)));
-            workers.heard(worker, rangeLimitBytes, reports, loads);
+            workers.heard(worker, capacity, reports, loads);
         }
     }
 
@@ -161,9 +160,23 @@ final class FakeCluster {
         if (!run.hotKeys().containsAll(hotKeys.stream().map(HotKey::withoutRate).toList())) {
             share = share / 2 + (worker.equals(run.workers().getFirst()) ? 0.5 : 0);
         }
-        double used = share * cores.getOrDefault(run.views().getFirst(), 0.0);
+        double used = share
+                * run.views().stream()
+                        .mapToDouble(view -> cores.getOrDefault(view, 0.0))
+                        .sum();
         return new RangeLoad(
-                used, used, ROWS_A_SECOND, 0, Long.MAX_VALUE, 0, hotKeys, isFilled(run), 0, ViewShares.NONE);
+                used,
+                used,
+                used / run.slices(),
+                ROWS_A_SECOND,
+                0,
+                Long.MAX_VALUE,
+                0,
+                hotKeys,
+                isFilled(run),
+                0,
+                ViewShares.NONE,
+                capacity.isBusyWith(used) ? apart : List.of());
     }
 
     private RangeReport reportOf(Run run) {

@@ -3,7 +3,9 @@ package io.freshet.controller.placement;
 import static io.freshet.controller.placement.FakeCluster.TICKS_A_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.NodeSpec;
 import java.util.List;
 import java.util.Map;
@@ -24,16 +26,19 @@ class RebalancingTest {
     private void createSixGroups() {
         for (int source = 0; source < LUMEN_ROWS.length; source++) {
             cluster.tableRows.put((long) source, LUMEN_ROWS[source]);
+            cluster.cores.put(10L + source, LUMEN_ROWS[source] / 1e7);
             cluster.createView(10 + source, source);
         }
         cluster.run(5 * TICKS_A_SECOND);
     }
 
-    /** Runs for so long, and checks that every group has a publisher throughout. */
+    /** Runs for so long, and checks that every view has a publisher throughout. */
     private void runSeconds(int seconds) {
         for (int tick = 0; tick < seconds * TICKS_A_SECOND; tick++) {
             cluster.run(1);
-            assertThat(cluster.groups()).allMatch(Group::isPublishing);
+            assertThat(cluster.groups().stream().filter(Group::isPublishing).flatMap(group -> group.views().stream()))
+                    .containsAll(
+                            cluster.catalog.views().stream().map(ViewDef::id).toList());
         }
     }
 
@@ -44,9 +49,20 @@ class RebalancingTest {
         assertThat(cluster.groups()).allMatch(Group::isSettled);
     }
 
-    private void assertEveryWorkerComputesForALease() {
-        assertThat(cluster.holders().stream().flatMap(run -> run.workers().stream()))
-                .containsAll(cluster.alive);
+    private List<WorkerId> atWork() {
+        return cluster.placement.runs().stream()
+                .flatMap(run -> run.workers().stream())
+                .distinct()
+                .toList();
+    }
+
+    private void assertEveryMachineWorks() {
+        assertThat(atWork().stream().map(this::machineOf))
+                .containsAll(cluster.alive.stream().map(this::machineOf).toList());
+    }
+
+    private String machineOf(WorkerId worker) {
+        return cluster.config.node(worker.name()).machine();
     }
 
     private void assertCopiesApart(Function<NodeSpec, String> domain) {
@@ -67,10 +83,12 @@ class RebalancingTest {
     }
 
     @Test
-    void twoHundredWorkersAllComputeForALeaseAndCopiesAreInDifferentZones() {
+    void amongTwoHundredWorkersEachRunHasAMachineAndCopiesAreInDifferentZones() {
+        cluster.capacity = new Capacity(8, Long.MAX_VALUE);
         addMachines(40, 5, 3);
         createSixGroups();
-        assertEveryWorkerComputesForALease();
+        assertThat(widths()).containsOnly(1);
+        assertThat(atWork().stream().map(this::machineOf).distinct()).hasSize(12);
         assertCopiesApart(NodeSpec::zone);
         assertThat(cluster.runsStarted).isEqualTo(12);
         assertAtRest();
@@ -91,7 +109,7 @@ class RebalancingTest {
                 .as("moves before it has stayed up for a while")
                 .isEqualTo(started);
         runSeconds(90);
-        assertEveryWorkerComputesForALease();
+        assertEveryMachineWorks();
         assertCopiesApart(NodeSpec::machine);
         assertAtRest();
     }
@@ -103,7 +121,7 @@ class RebalancingTest {
         List<WorkerId> founders = List.copyOf(cluster.alive);
         addMachines(8, 3, 1);
         runSeconds(120);
-        assertEveryWorkerComputesForALease();
+        assertEveryMachineWorks();
         founders.forEach(cluster::drain);
         runSeconds(30);
         assertThat(cluster.placement.runs().stream().flatMap(run -> run.workers().stream()))
@@ -136,7 +154,7 @@ class RebalancingTest {
     @Test
     void smallWorkersGetSmallRangesFromTheStart() {
         addMachines(8, 1, 1);
-        cluster.rangeLimitBytes = 200_000_000;
+        cluster.capacity = new Capacity(1, 50_000_000);
         cluster.tableRows.put(0L, 2_000_000L);
         cluster.createView(10, 0);
         cluster.run(3);
@@ -161,6 +179,46 @@ class RebalancingTest {
         cluster.cores.put(10L, 0.1);
         runSeconds(80);
         assertThat(widths()).containsExactly(1, 1);
+    }
+
+    @Test
+    void aCrowdOnOneMachineStandsByUntilOneOfThoseAtWorkIsLost() {
+        cluster.capacity = new Capacity(32, Long.MAX_VALUE);
+        addMachines(1, 200, 1);
+        createSixGroups();
+        assertThat(atWork()).hasSize(NodeSpec.WORKERS_AT_WORK);
+        assertThat(cluster.holders()).map(Run::slices).containsExactlyInAnyOrder(8, 8, 3, 8, 8, 8);
+
+        cluster.alive.remove(atWork().getFirst());
+        cluster.run(10 * TICKS_A_SECOND);
+        assertThat(atWork()).hasSize(NodeSpec.WORKERS_AT_WORK).isSubsetOf(cluster.alive);
+        assertCopiesApart(NodeSpec::name);
+    }
+
+    @Test
+    void aGrowingLoadGetsMoreSlicesThenAGroupForEachShapeAndOnlyThenMoreRanges() {
+        cluster.capacity = new Capacity(8, Long.MAX_VALUE);
+        addMachines(12, 1, 1);
+        cluster.createView(10, 0);
+        cluster.createView(11, 0);
+        cluster.apart = List.of(10L);
+        cluster.run(2 * TICKS_A_SECOND);
+        assertThat(cluster.placement.runs()).map(Run::slices).containsExactly(1, 1);
+
+        cluster.cores.putAll(Map.of(10L, 1.5, 11L, 1.5));
+        runSeconds(30);
+        assertThat(cluster.placement.runs()).map(Run::slices).containsExactly(8, 8);
+        assertThat(widths()).containsExactly(1, 1);
+
+        cluster.cores.putAll(Map.of(10L, 3.0, 11L, 3.0));
+        runSeconds(80);
+        assertThat(cluster.groups()).map(Group::views).containsExactly(List.of(10L), List.of(11L));
+        assertThat(widths()).containsExactly(1, 1, 1, 1);
+
+        cluster.cores.put(10L, 7.0);
+        runSeconds(40);
+        assertThat(widths()).containsExactlyInAnyOrder(1, 1, 3, 3);
+        assertAtRest();
     }
 
     @Test

@@ -105,6 +105,11 @@ final class HeapStore implements StateStore, Tape.Part {
     }
 
     @Override
+    public boolean isUntidy() {
+        return spiller != null && spiller.isUntidy();
+    }
+
+    @Override
     public void keep(Tape.Part part) {
         parts.add(part);
     }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.storage.ScratchFiles;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -20,6 +22,16 @@ public record Overflow(
     /** If so, state stays in memory as far as that goes. */
     public boolean isDiskFull() {
         return spareDiskBytes() < 0;
+    }
+
+    /** Throws 54000 if files of this size are too many. */
+    public void requireWithinLimit(long fileBytes) {
+        if (fileBytes > diskBytes) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the query needs more than its limit of " + (diskBytes >> 20)
+                            + " MB of disk (worker.range_disk_bytes)");
+        }
     }
 
     long spareDiskBytes() {

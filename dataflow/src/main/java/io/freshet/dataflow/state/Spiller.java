@@ -1,7 +1,5 @@
 package io.freshet.dataflow.state;
 
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -144,6 +142,10 @@ final class Spiller {
         owned.startClosing();
     }
 
+    boolean isUntidy() {
+        return untidy;
+    }
+
     boolean tidy() {
         if (untidy) {
             calls = CALLS_BETWEEN_REVIEWS;
@@ -247,12 +249,7 @@ final class Spiller {
         if (writes.trees() >= MOST_TREES_WRITTEN || overflow.isDiskFull()) {
             return;
         }
-        if (diskBytes() > overflow.diskBytes()) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the query needs more than its limit of " + (overflow.diskBytes() >> 20)
-                            + " MB of disk (worker.range_disk_bytes)");
-        }
+        overflow.requireWithinLimit(diskBytes());
         while (bag.files().all().size() >= MOST_FILES) {
             startMerge(bag, Long.MAX_VALUE);
             awaitWrites(bag);

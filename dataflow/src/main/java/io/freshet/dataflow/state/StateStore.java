@@ -50,6 +50,9 @@ public interface StateStore {
     /** Does a few milliseconds of moving state to files, between passes, or returns false if there is none to do. */
     boolean tidy();
 
+    /** Whether {@link #tidy} may have anything to do. */
+    boolean isUntidy();
+
     /** The first step is the fill, which may take more memory than later ones. */
     void stepEnded();
 

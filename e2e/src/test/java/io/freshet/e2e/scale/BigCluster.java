@@ -159,8 +159,6 @@ final class BigCluster {
             int machine = node.role() == Role.WORKER ? workers++ / WORKERS_A_MACHINE : nodes.size() % machines;
             nodes.add(node.on("machine-" + machine, "zone-" + machine % ZONES));
         }
-        return plain.withNodes(nodes)
-                .withSetting("placement.range_rows", 2_000_000 / Miniature.SHRINK)
-                .withSetting("placement.spread_rows", 2000 / Miniature.SHRINK);
+        return plain.withNodes(nodes).withSetting("placement.range_rows", 2_000_000 / Miniature.SHRINK);
     }
 }

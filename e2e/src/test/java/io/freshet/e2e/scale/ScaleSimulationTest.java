@@ -6,21 +6,25 @@ import io.freshet.controller.load.RunLoad;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScaleSimulationTest {
     @Test
-    void twoHundredWorkersAllComputeForLeasesWithFewLinksAndOutliveAMachine() {
+    void spareWorkersStandByWithFewLinksAndViewsOutliveAMachine() {
         BigCluster cluster = new BigCluster(50, 1, 2);
-        assertThat(cluster.runs().stream()
-                        .filter(RunLoad::leased)
-                        .flatMap(run -> run.ranges().stream().map(RunLoad.Range::worker)))
-                .containsExactlyInAnyOrderElementsOf(cluster.sim.config().names(Role.WORKER));
+        List<String> atWork = cluster.runs().stream()
+                .sorted(Comparator.comparing(run -> !run.leased()))
+                .flatMap(run -> run.ranges().stream().map(RunLoad.Range::worker))
+                .toList();
+        assertThat(atWork).doesNotHaveDuplicates().hasSizeLessThan(50);
         assertThat(cluster.watch(Duration.ofMillis(500)))
                 .filteredOn(activity -> activity.node().role() == Role.WORKER)
-                .allMatch(activity -> activity.links() < 70);
+                .allMatch(activity ->
+                        activity.links() < (atWork.contains(activity.node().name()) ? 70 : 25));
 
-        String machine = cluster.sim.config().node("worker-1").machine();
+        String machine = cluster.sim.config().node(atWork.getFirst()).machine();
         for (NodeSpec node : cluster.sim.config().active(Role.WORKER)) {
             if (node.machine().equals(machine)) {
                 cluster.sim.node(node.name()).losePower();

@@ -15,20 +15,17 @@ import org.junit.jupiter.api.Test;
 /** Runs move, split and merge under load. {@code -Dsimulation.first=N -Dsimulation.seeds=M} runs other seeds. */
 class RebalancingSimulationTest {
     private static final Duration LIMIT = Duration.ofSeconds(90);
-    /** At these prices the scenario's few rows keep a range busy for all of its time. */
-    private static final Usage.Prices DEAR = new Usage.Prices(0, 0, 0, 600_000);
+    /** At these prices the scenario's few rows keep all the cores of a worker busy. */
+    private static final Usage.Prices DEAR = new Usage.Prices(0, 0, 0, 2_400_000);
 
     private static final Usage.Prices FREE = new Usage.Prices(0, 0, 0, 0);
 
-    /** A cluster that moves its runs at short notice, and exchanges in several hops among three ranges or more. */
+    /** A cluster that moves its runs at short notice. */
     private static Scenario restless(long seed, int standbys) {
         return new Scenario(
                 seed,
                 standbys,
-                config -> config.withSetting("placement.patience_ms", 300)
-                        .withSetting("placement.min_ranges", 1)
-                        .withSetting("placement.spread_rows", 1)
-                        .withSetting("worker.fan_out", 2));
+                config -> config.withSetting("placement.patience_ms", 300).withSetting("placement.min_ranges", 1));
     }
 
     private static void setPrices(Scenario scenario, Usage.Prices prices) {
@@ -74,9 +71,9 @@ class RebalancingSimulationTest {
 
             IntStream.range(0, 3).forEach(_ -> operator.join(Role.WORKER));
             scenario.sim.runUntil(operator::isDone, LIMIT);
-            runUntilHolders(
-                    scenario,
-                    runs -> workersOf(runs).containsAll(operator.config().names(Role.WORKER)));
+            List<String> before = workersOf(scenario.load());
+            setPrices(scenario, DEAR);
+            runUntilHolders(scenario, runs -> !before.containsAll(workersOf(runs)));
 
             IntStream.range(0, 4).forEach(_ -> operator.drain(Role.WORKER));
             scenario.sim.runUntil(operator::isDone, LIMIT);

@@ -109,7 +109,8 @@ final class Scenario {
                         .withSetting("source.direct_replicas", seed % 2 == 0 ? 4 : 1)
                         .withSetting("consensus.checkpoint_bytes", shape.nextBoolean() ? 4000 : 400_000)
                         .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30)
-                        .withSetting("placement.min_ranges", 2)
+                        .withSetting("placement.min_ranges", seed % 7 < 5 ? 2 : 1)
+                        .withSetting("placement.slices", 1 + seed / 3 % 3)
                         .withSetting("worker.checkpoint_rows", 0)
                         .withSetting("worker.checkpoint_seconds", seed % 3 == 0 ? "0" : "700ms")
                         .withSetting("placement.patience_ms", shape.nextBoolean() ? 500 : 10_000)));

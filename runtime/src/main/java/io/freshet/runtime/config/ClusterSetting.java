@@ -28,6 +28,10 @@ public final class ClusterSetting<T> {
     }
 
     private static final Map<String, ClusterSetting<?>> BY_NAME = new TreeMap<>();
+
+    /** An earlier release's cluster file may have these. They no longer mean anything. */
+    private static final Set<String> RETIRED = Set.of("placement.spread_rows", "worker.fan_out");
+
     private static final long MB = 1 << 20;
     private static final long ANY = Long.MAX_VALUE;
     private static final long HEAP = Heap.BYTES;
@@ -76,7 +80,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> MOMENTS_STEP_PERCENT = count("moments.step_percent", 85, 20, 100);
     public static final ClusterSetting<Duration> PLACEMENT_PATIENCE = time("placement.patience_ms", "ms", 10_000, 0);
     public static final ClusterSetting<Long> PLACEMENT_RANGE_ROWS = count("placement.range_rows", 2_000_000, 1, ANY);
-    public static final ClusterSetting<Long> PLACEMENT_SPREAD_ROWS = count("placement.spread_rows", 2000, 1, ANY);
+    public static final ClusterSetting<Long> PLACEMENT_SLICES = count("placement.slices", 0, 0, 256);
     public static final ClusterSetting<Long> PLACEMENT_MIN_RANGES =
             count("placement.min_ranges", 1, 1, Integer.MAX_VALUE);
 
@@ -116,7 +120,6 @@ public final class ClusterSetting<T> {
             time("worker.checkpoint_seconds", "s", 300, 0);
     public static final ClusterSetting<Long> WORKER_CHECKPOINT_ROWS =
             count("worker.checkpoint_rows", 1_000_000, 0, ANY);
-    public static final ClusterSetting<Long> WORKER_FAN_OUT = count("worker.fan_out", 8, 2, 1024);
 
     public static final ClusterSetting<Long> MIRROR_BACKLOG_BYTES = bytes("mirror.backlog_bytes", HEAP / 8);
     public static final ClusterSetting<Switch> GATEWAY_THROTTLE = choice("gateway.throttle", Switch.ON);
@@ -155,7 +158,7 @@ public final class ClusterSetting<T> {
         ClusterSetting<?> setting = BY_NAME.get(name);
         if (setting != null) {
             setting.check(text);
-        } else if (!isJavaOptions(name, config)) {
+        } else if (!RETIRED.contains(name) && !isJavaOptions(name, config)) {
             String nearest = Collections.max(names(), Comparator.comparingInt(known -> likeness(name, known)));
             throw new IllegalArgumentException("there is no setting " + name + ": the nearest is " + nearest);
         }

@@ -30,6 +30,8 @@ public record NodeSpec(
         @JsonInclude(Include.NON_EMPTY) String zone,
         @JsonInclude(Include.NON_DEFAULT) long joined,
         @JsonInclude(Include.NON_DEFAULT) boolean draining) {
+    /** Of one machine's workers, so many get work and its memory. Each can use all its cores, so the others only stand by. */
+    public static final int WORKERS_AT_WORK = 6;
 
     /** Checks what a hand-written cluster file can get wrong. */
     public NodeSpec {

@@ -41,7 +41,7 @@ class ClusterSettingTest {
         "source.data_bytes, 9999999999TB, must be a size",
         "source.data_bytes, '', must be a size",
         "standbys, 0.5, must be a whole number from 0 to 100",
-        "worker.fan_out, 1, from 2 to 1024",
+        "gateway.loops, 0, from 1 to 1024",
         "moments.interval_ms, 0, from 1ms",
         "moments.interval_ms, 2MB, must be a time",
         "gateway.throttle, false, 'one of on, off'"

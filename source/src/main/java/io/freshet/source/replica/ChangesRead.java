@@ -4,7 +4,6 @@ import io.freshet.source.log.Changes;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangesRead implements ActiveRead {
     private static final int CHUNK_BYTES = 2 << 20;
 
-    /** Padding that leaves a whole step of the walk small enough for one chunk. */
-    private static final int LIGHT_PADDING_BYTES = 64;
-
     private final LogWalk walk;
     private final Projector projector;
-    private final ChangeIndexes indexes;
 
     /** What is left of the walk's last step. */
     private final Deque<Changes> inHand = new ArrayDeque<>();
@@ -33,10 +28,9 @@ final class ChangesRead implements ActiveRead {
     /** How many of the next changes the reader has had already. */
     private long toSkip;
 
-    ChangesRead(ReadProtocol.ReadChanges read, LogWalk walk, Projector projector, ChangeIndexes indexes) {
+    ChangesRead(ReadProtocol.ReadChanges read, LogWalk walk, Projector projector) {
         this.walk = walk;
         this.projector = projector;
-        this.indexes = indexes;
         this.before = read.range();
         this.toSkip = read.skipped();
     }
@@ -50,21 +44,9 @@ final class ChangesRead implements ActiveRead {
             before = after == null ? before : after;
             after = walk.isFinished() ? null : walk.rest();
             passed = 0;
-            if (toSkip == 0
-                    && projector.paddingBytes() <= LIGHT_PADDING_BYTES
-                    && spans.stream().allMatch(span -> ChangeIndexes.suits(span, projector))) {
-                // The indexes belong to the loop. With them even a big step is little work, since it is only a range's
-                // part.
-                return new Work(() -> indexedChunk(spans), false);
-            }
             spans.forEach(span -> inHand.add(span.changes()));
             return Work.over(spans, this::nextChunk);
         });
-    }
-
-    private Optional<ReadProtocol.Chunk> indexedChunk(List<LogWalk.Span> spans) {
-        spans.forEach(span -> indexes.project(span, projector));
-        return chunk();
     }
 
     private Optional<ReadProtocol.Chunk> nextChunk() {
@@ -80,10 +62,6 @@ final class ChangesRead implements ActiveRead {
                 projector.addChange(inHand.getFirst());
             }
         }
-        return chunk();
-    }
-
-    private Optional<ReadProtocol.Chunk> chunk() {
         ReadProtocol.Read rest = !inHand.isEmpty()
                 ? new ReadProtocol.ReadChanges(before, passed)
                 : after == null ? null : new ReadProtocol.ReadChanges(after, toSkip);

@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts rows and changes down to a {@link Selection}, and gathers them by table. One thread uses it at a time. */
+/** Cuts rows and changes down to a {@link Selection}, and gathers them by table and slice. One thread uses it at a time. */
 final class Projector {
     private final Selection selection;
     private final RowBatch.Builder[] gathered;
@@ -35,14 +35,14 @@ final class Projector {
 
     Projector(Selection selection) {
         this.selection = selection;
-        this.gathered = new RowBatch.Builder[selection.tables().size()];
+        this.gathered = new RowBatch.Builder[selection.tables().size() * selection.slices()];
+        Arrays.setAll(gathered, _ -> RowBatch.builder());
         this.paddings = selection.tables().stream().map(Projector::paddingOf).toArray(Padding[]::new);
         this.paddingBytes = Arrays.stream(paddings)
                 .mapToInt(padding -> padding.backfill().length)
                 .max()
                 .orElse(0);
-        for (int table = 0; table < gathered.length; table++) {
-            gathered[table] = RowBatch.builder();
+        for (int table = 0; table < paddings.length; table++) {
             placesOfTable
                     .computeIfAbsent(selection.tables().get(table).tableId(), _ -> new IntArrayList())
                     .add(table);
@@ -60,8 +60,8 @@ final class Projector {
                         || selection.range().contains(change.key().hash()));
     }
 
-    void addRow(int table, Slice row) {
-        gather(table, 1, project(table, row, newColumns));
+    void addRow(int table, Slice key, Slice row) {
+        gather(table, sliceOf(key), 1, project(table, row, newColumns));
     }
 
     /** Adds the selected ones among these changes. An update's two rows are adjacent. */
@@ -75,8 +75,9 @@ final class Projector {
     void addChange(Changes change) {
         if (selects(change)) {
             IntArrayList places = placesOfTable.get(change.tableId());
+            int slice = sliceOf(change.key());
             for (int i = 0; i < places.size(); i++) {
-                addChange(places.getInt(i), change.oldRow(), change.newRow());
+                addChange(places.getInt(i), slice, change.oldRow(), change.newRow());
             }
         }
     }
@@ -94,31 +95,36 @@ final class Projector {
     /** Hands over what has been gathered. */
     List<SourceReader.TableRows> take() {
         List<SourceReader.TableRows> rows = new ArrayList<>();
-        for (int table = 0; table < gathered.length; table++) {
-            if (!gathered[table].isEmpty()) {
-                rows.add(new SourceReader.TableRows(table, gathered[table].build()));
+        int slices = selection.slices();
+        for (int place = 0; place < gathered.length; place++) {
+            if (!gathered[place].isEmpty()) {
+                rows.add(new SourceReader.TableRows(place / slices, place % slices, gathered[place].build()));
             }
         }
         byteSize = 0;
         return rows;
     }
 
-    private void addChange(int table, @Nullable Slice oldRow, @Nullable Slice newRow) {
+    private int sliceOf(Slice key) {
+        return selection.slices() == 1 ? 0 : selection.sliceOf(key.hash());
+    }
+
+    private void addChange(int table, int slice, @Nullable Slice oldRow, @Nullable Slice newRow) {
         RowBuilder before = oldRow == null ? null : project(table, oldRow, oldColumns);
         RowBuilder after = newRow == null ? null : project(table, newRow, newColumns);
         if (before != null && after != null && Slice.of(before).equals(Slice.of(after))) {
             return;
         }
         if (before != null) {
-            gather(table, -1, before);
+            gather(table, slice, -1, before);
         }
         if (after != null) {
-            gather(table, 1, after);
+            gather(table, slice, 1, after);
         }
     }
 
-    private void gather(int table, int count, RowBuilder row) {
-        gathered[table].add(count, row);
+    private void gather(int table, int slice, int count, RowBuilder row) {
+        gathered[table * selection.slices() + slice].add(count, row);
         byteSize += row.length();
     }
 

@@ -211,7 +211,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             case ReadProtocol.ReadSnapshot snapshot ->
                 new SnapshotRead(snapshot, selected, replica.database(), replica.storage(), env.disk(), log, entries);
             case ReadProtocol.ReadChanges changes ->
-                new ChangesRead(changes, new LogWalk(log, entries, changes.range()), selected, replica.indexes());
+                new ChangesRead(changes, new LogWalk(log, entries, changes.range()), selected);
             case ReadProtocol.ReadLog whole ->
                 new LogRead(new LogWalk(log, entries, whole.range()), replica.database());
         };

@@ -151,7 +151,7 @@ final class SnapshotRead implements ActiveRead {
                 table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() < CHUNK_BYTES;
                 pages++) {
             place = scanned.scanPage(
-                    place, endPlace, projector.paddingBytes(), (_, row) -> projector.addRow(table, row));
+                    place, endPlace, projector.paddingBytes(), (key, row) -> projector.addRow(table, key, row));
             if (place == endPlace) {
                 table++;
                 place = firstPlace;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * terms that hold on every replica, so the rest can be asked of another.
  */
 public final class ReadProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 2, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 3, Request.class, Reply.class);
 
     /** How often a replica shows that it is alive while a reader waits for it. */
     public static final Duration HEARTBEAT = Duration.ofMillis(50);

@@ -55,9 +55,9 @@ public final class Checkpoints {
         return Optional.ofNullable(finished.get(id));
     }
 
-    /** Writes a range's state, which must stand still meanwhile. Then {@link #finish} or {@link #discard} it. */
-    public Manifest.State write(SavedRange.Id id, RangeDataflow dataflow) {
-        try (BlockFile pages = new BlockFile(disk, prefix(id) + PAGES)) {
+    /** Writes one slice's state, which must stand still meanwhile. After the last, {@link #finish} or {@link #discard} them. */
+    public void write(SavedRange.Id id, int slice, RangeDataflow dataflow) {
+        try (BlockFile pages = new BlockFile(disk, prefix(id) + slice + "." + PAGES)) {
             dataflow.save(new Tape.Sink() {
                 private int files;
 
@@ -68,11 +68,10 @@ public final class Checkpoints {
 
                 @Override
                 public void keep(ScratchFile file) {
-                    disk.saveFile(file, pathOf(id, files++));
+                    disk.saveFile(file, pathOf(id, slice, files++));
                 }
             });
         }
-        return new Manifest.State(dataflow.neededBytes());
     }
 
     /** Makes a checkpoint count, and discards its run's oldest. */
@@ -85,10 +84,10 @@ public final class Checkpoints {
         add(manifest).forEach(this::discard);
     }
 
-    /** Loads a checkpoint into a new range, or throws. */
-    public void read(Manifest manifest, RangeDataflow dataflow) {
+    /** Loads one slice of a checkpoint into a new dataflow, or throws. */
+    public void read(Manifest manifest, int slice, RangeDataflow dataflow) {
         SavedRange.Id id = manifest.saved().id();
-        try (BlockFile pages = new BlockFile(disk, prefix(id) + PAGES)) {
+        try (BlockFile pages = new BlockFile(disk, prefix(id) + slice + "." + PAGES)) {
             dataflow.load(new Tape.Source() {
                 private int files;
 
@@ -99,7 +98,7 @@ public final class Checkpoints {
 
                 @Override
                 public ScratchFile nextFile() {
-                    return disk.openFile(pathOf(id, files++));
+                    return disk.openFile(pathOf(id, slice, files++));
                 }
             });
         }
@@ -164,7 +163,7 @@ public final class Checkpoints {
         return FOLDER + "/" + id.run() + "-" + id.seq() + ".";
     }
 
-    private static String pathOf(SavedRange.Id id, int file) {
-        return prefix(id) + file + ".sorted";
+    private static String pathOf(SavedRange.Id id, int slice, int file) {
+        return prefix(id) + slice + "." + file + ".sorted";
     }
 }

@@ -1,83 +1,96 @@
 package io.freshet.worker.exchange;
 
 import io.freshet.controller.placement.Run;
+import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.publish.RangeOutput;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * All that one range sends to and hears from the other ranges of its run. Output reaches range 0 by a few
- * <em>branches</em>: its own, and one for each child with all the ranges below it.
- */
+/** All that one range sends to and hears from the other ranges of its run, if it has any. */
 public final class Exchange {
     private static final Duration OVERDUE = Duration.ofSeconds(1);
+
+    /** Small pieces of output travel together, up to about this. */
+    private static final int OUTPUT_BYTES = 1 << 20;
 
     /** Hears from the other ranges. */
     public interface Listener {
         /** The links are all up, rows have arrived, or there is room to send again. */
         void onProgress();
 
-        /** Range 0 has released the next steps, while the run did or did not hold its leases. A checkpoint may be due after the last. */
-        void onSteps(List<Moment> moments, boolean leased, boolean saves);
+        /** Range 0 has released the next steps. */
+        void onSteps(Steps steps);
 
-        /** This is range 0, and one of its branches has computed this. */
-        void onOutput(int branch, RangeOutput piece);
+        /** This is range 0, and a slice of the run has computed this. */
+        void onOutput(SliceOutput output);
 
         /** The exchange can't go on, for this reason. */
         void onFailed(String reason);
     }
 
+    /**
+     * Steps that the ranges may start on.
+     *
+     * @param leased whether the run holds its leases
+     * @param urgent whether anybody waits for its output
+     * @param saves whether a checkpoint is due after the last
+     */
+    public record Steps(List<Moment> moments, boolean leased, boolean urgent, boolean saves) {}
+
     private final Env env;
     private final Run run;
     private final Listener listener;
     private final boolean isRoot;
-    private final int parent;
-    private final List<Integer> children;
     private final Peers peers;
-    private final Shuffle shuffle;
-    private final Gather gather;
+
+    /** By the range that sent them, which may be a stage ahead of this one. */
+    private final Map<Integer, Queue<Message.Rows>> arrived = new TreeMap<>();
+
     private long waitingSince;
 
     public Exchange(Env env, Run run, KeyRange self, Dataflow dataflow, Listener listener) {
-        int fanOut = env.config().get(ClusterSetting.WORKER_FAN_OUT).intValue();
-        Routes routes = new Routes(self, fanOut);
-        Routing routing = Routing.of(self.count() == 1 ? List.of() : dataflow.explain(), self.count(), fanOut);
+        Routing routing = Routing.of(self.count() == 1 ? List.of() : dataflow.explain(), self.count() * run.slices());
+        IntStream.range(0, self.count())
+                .filter(range -> range != self.index())
+                .forEach(range -> arrived.put(range, new ArrayDeque<>()));
         this.env = env;
         this.run = run;
         this.listener = listener;
         this.isRoot = self.index() == 0;
-        this.parent = isRoot ? 0 : routes.parent();
-        this.children = routes.children();
         this.waitingSince = env.nanoTime();
-        this.gather = new Gather(branches());
-        this.peers = new Peers(env, run.id(), run.workerNames(), self.index(), routing, routes.peers(), new Incoming());
-        this.shuffle = new Shuffle(routes, peers::send);
-    }
-
-    public int branches() {
-        return 1 + children.size();
+        this.peers =
+                new Peers(env, run.id(), run.workerNames(), self.index(), routing, arrived.keySet(), new Incoming());
     }
 
     public boolean isConnected() {
         return peers.areAllLinked();
     }
 
-    /** Sends each range, this one included, its share of a stage. */
-    public void sendStage(List<byte[]> rows) {
+    /** Sends each of the other ranges its rows of a stage. */
+    public void sendStage(IntFunction<List<byte[]>> rowsFor) {
         waitingSince = env.nanoTime();
-        shuffle.begin(rows);
+        arrived.keySet().forEach(range -> peers.send(range, new Message.Rows(rowsFor.apply(range))));
     }
 
-    /** Passes on other ranges' rows, and gives what they sent this one in the stage, or null until it is all here. */
-    public @Nullable List<byte[]> receiveStage() {
-        return shuffle.advance();
+    /** What each of the other ranges sent this one in the stage, or null until it is all here. */
+    public @Nullable List<List<byte[]>> receiveStage() {
+        return awaited().isPresent()
+                ? null
+                : arrived.values().stream()
+                        .map(queue -> queue.remove().bySlice())
+                        .toList();
     }
 
     /** A worker that has kept this range waiting for long, for its link or for the rows of the latest stage. */
@@ -85,56 +98,60 @@ public final class Exchange {
         if (env.nanoTime() - waitingSince <= OVERDUE.toNanos()) {
             return null;
         }
-        OptionalInt range = isConnected() ? shuffle.awaited() : peers.firstUnlinked();
+        OptionalInt range = isConnected() ? awaited() : peers.firstUnlinked();
         return range.isPresent() ? run.workers().get(range.getAsInt()).name() : null;
     }
 
-    /** Tells this range and those below it of the next steps. Range 0 starts it. */
-    public void releaseSteps(List<Moment> moments, boolean leased, boolean saves) {
-        children.forEach(child -> peers.send(child, new Message.Steps(moments, leased, saves)));
-        listener.onSteps(moments, leased, saves);
+    /** For range 0: tells every range of the next steps. */
+    public void releaseSteps(Steps steps) {
+        arrived.keySet().forEach(range -> peers.send(range, new Message.Release(steps)));
+        listener.onSteps(steps);
     }
 
     public boolean canSendOutput() {
-        return isRoot || peers.isWritable(parent);
+        return isRoot || peers.isWritable(0);
     }
 
-    /** Sends a piece of this range's own output toward range 0. */
-    public void sendOutput(RangeOutput piece) {
-        collect(0, piece);
+    /** Sends this range's output to range 0. */
+    public void sendOutput(List<SliceOutput> pieces) {
+        if (isRoot) {
+            pieces.forEach(listener::onOutput);
+            return;
+        }
+        long bytes = 0;
+        for (int from = 0, to = 1; to <= pieces.size(); to++) {
+            for (RangeOutput.ViewChanges view : pieces.get(to - 1).piece().changes()) {
+                bytes += view.rows().byteSize() + view.errors().byteSize();
+            }
+            if (bytes >= OUTPUT_BYTES || to == pieces.size()) {
+                peers.send(0, new Message.Output(pieces.subList(from, to)));
+                from = to;
+                bytes = 0;
+            }
+        }
     }
 
     public void close() {
         peers.close();
     }
 
-    private void collect(int branch, RangeOutput piece) {
-        if (isRoot) {
-            listener.onOutput(branch, piece);
-        } else {
-            gather.add(branch, piece);
-            forwardOutput();
-        }
-    }
-
-    private void forwardOutput() {
-        while (!isRoot && peers.isWritable(parent)) {
-            RangeOutput piece = gather.poll();
-            if (piece == null) {
-                return;
-            }
-            peers.send(parent, new Message.Output(piece));
-        }
+    private OptionalInt awaited() {
+        return arrived.entrySet().stream()
+                .filter(from -> from.getValue().isEmpty())
+                .mapToInt(Map.Entry::getKey)
+                .findFirst();
     }
 
     private final class Incoming implements Peers.Listener {
         @Override
         public void onMessage(int range, Message message) {
             switch (message) {
-                case Message.Steps steps -> releaseSteps(steps.moments(), steps.leased(), steps.saves());
-                case Message.Output output -> collect(1 + children.indexOf(range), output.piece());
-                case Message.Hop hop -> {
-                    if (shuffle.receive(range, hop)) {
+                case Message.Release(Steps steps) -> listener.onSteps(steps);
+                case Message.Output output -> output.pieces().forEach(listener::onOutput);
+                case Message.Rows rows -> {
+                    Check.notNull(arrived.get(range), "another range of the run")
+                            .add(rows);
+                    if (awaited().isEmpty()) {
                         listener.onProgress();
                     }
                 }
@@ -144,7 +161,6 @@ public final class Exchange {
 
         @Override
         public void onProgress() {
-            forwardOutput();
             listener.onProgress();
         }
 

@@ -6,7 +6,6 @@ import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +29,6 @@ final class Peers {
     }
 
     private static final class Peer {
-        /** What was sent before the link came up. A range passes on steps as soon as its parent is there. */
-        final List<Message> unsent = new ArrayList<>();
-
         long redialMillis = FIRST_REDIAL_MILLIS;
 
         @Nullable
@@ -81,12 +77,7 @@ final class Peers {
     }
 
     void send(int range, Message message) {
-        Peer peer = peer(range);
-        if (peer.link == null) {
-            peer.unsent.add(message);
-        } else {
-            peer.link.send(message);
-        }
+        Check.notNull(peer(range).link, "a link that is up").send(message);
     }
 
     boolean isWritable(int range) {
@@ -165,8 +156,6 @@ final class Peers {
             range = from;
             greeted = true;
             peer.link = link;
-            peer.unsent.forEach(link::send);
-            peer.unsent.clear();
             linked++;
             listener.onProgress();
         }

@@ -14,19 +14,16 @@ import java.util.Optional;
  * @param plan a hash of the dataflow's operators, in order
  * @param hashing a hash of where some sample keys go
  */
-record Routing(long plan, long hashing, int fanOut) {
+record Routing(long plan, long hashing) {
     /** Long enough to take every path through the hash function. */
     private static final int SAMPLE_BYTES = 100;
 
-    static Routing of(List<String> operators, int ranges, int fanOut) {
-        return new Routing(Hashing.hash(String.join("\n", operators).getBytes(UTF_8)), sampleHashing(ranges), fanOut);
+    static Routing of(List<String> operators, int ranges) {
+        return new Routing(Hashing.hash(String.join("\n", operators).getBytes(UTF_8)), sampleHashing(ranges));
     }
 
     /** How a peer's differs from this one, in words that follow the peer's name. Nothing if it doesn't. */
     Optional<String> differenceOf(Routing peer) {
-        if (peer.fanOut != fanOut) {
-            return Optional.of("has another worker.fan_out");
-        }
         if (peer.hashing != hashing) {
             return Optional.of("hashes keys differently: it is of another build");
         }

@@ -13,24 +13,28 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class PeersTest {
     private static final List<String> PLAN = List.of("Scan a.t (k, v)", "Exchange by t.k", "Output");
-    private static final Routing USUAL = Routing.of(PLAN, 2, 8);
+    private static final Routing USUAL = Routing.of(PLAN, 2);
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 0, 2, 0));
     private final List<String> heard = new ArrayList<>();
 
     static Stream<Arguments> others() {
         return Stream.of(
-                Arguments.of(Routing.of(PLAN, 2, 8), "rows"),
-                Arguments.of(Routing.of(List.of("Scan a.t (k, v)", "Exchange by t.v", "Output"), 2, 8), "another plan"),
-                Arguments.of(new Routing(USUAL.plan(), USUAL.hashing() + 1, 8), "worker-2 hashes keys differently"),
-                Arguments.of(Routing.of(PLAN, 2, 4), "worker.fan_out"));
+                Arguments.of(Routing.of(PLAN, 2), "rows"),
+                Arguments.of(Routing.of(List.of("Scan a.t (k, v)", "Exchange by t.v", "Output"), 2), "another plan"),
+                Arguments.of(new Routing(USUAL.plan(), USUAL.hashing() + 1), "worker-2 hashes keys differently"),
+                Arguments.of(Routing.of(PLAN, 4), "worker-2 hashes keys differently"));
     }
 
     @ParameterizedTest
     @MethodSource("others")
     void rowsPassOnlyBetweenRangesThatRouteAlike(Routing other, String expected) {
-        start(0, USUAL).send(1, new Message.Hop(List.of()));
+        Peers first = start(0, USUAL);
         start(1, other);
+        sim.runUntil(() -> first.areAllLinked() || !heard.isEmpty());
+        if (first.areAllLinked()) {
+            first.send(1, new Message.Rows(List.of()));
+        }
         sim.runUntil(() -> !heard.isEmpty());
         assertThat(heard.getFirst()).contains(expected);
     }
