@@ -1,22 +1,17 @@
 package io.freshet.controller;
 
 import io.freshet.core.Heap;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.IndexDef;
-import io.freshet.plan.Replacements;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.RoleDef;
-import java.util.Collection;
-import java.util.IdentityHashMap;
+import io.freshet.plan.CatalogEntry;
+import io.freshet.plan.Premise;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 
 /**
  * Bounds the catalog, which every controller, gateway and capture node holds whole and copies. The leader asks before it
@@ -28,98 +23,53 @@ final class CatalogBudget {
     /** So that a full catalog still takes a new password or a rename. */
     private static final long TRIFLE_BYTES = 512;
 
-    private static final Codec<CatalogChange> CHANGES = Codec.of(CatalogChange.class);
-    private static final Codec<TableDef> TABLES = Codec.of(TableDef.class);
-    private static final Codec<ViewDef> VIEWS = Codec.of(ViewDef.class);
-    private static final Codec<RoleDef> ROLES = Codec.of(RoleDef.class);
-    private static final Codec<IndexDef> INDEXES = Codec.of(IndexDef.class);
-    private static final Codec<SourceDef> SOURCES = Codec.of(SourceDef.class);
+    private static final Codec<CatalogEntry> ENTRIES = Codec.of(CatalogEntry.class);
+
+    private record Measured(CatalogEntry entry, int bytes) {}
 
     private final long limitBytes;
 
-    /** The encoded size of each definition that was last measured. Versions of the catalog share most of them. */
-    private IdentityHashMap<Object, Integer> sizes = new IdentityHashMap<>();
-
-    private long reservedBytes;
+    /** The entries of the catalog that was last measured. Versions share most of them. */
+    private Map<CatalogEntry.Key, Measured> sizes = Map.of();
 
     CatalogBudget(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
-    SqlError refusal() {
-        return new SqlError(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "the definitions of all tables, views and roles may take at most " + (limitBytes >> 20) + " MiB");
-    }
-
-    /** Reserves what the changes add, until {@link #release}. The result is empty if there is no room for that. */
-    OptionalLong reserve(Catalog catalog, List<CatalogChange> changes) {
+    /** Fails with 54000 if there is no room for the catalog that the changes have made. */
+    void check(Catalog before, List<CatalogChange> changes, Catalog after) {
         if (changes.stream().allMatch(CatalogBudget::isUpkeep)) {
-            return OptionalLong.of(0);
+            return;
         }
-        IdentityHashMap<Object, Integer> present = new IdentityHashMap<>();
-        long before = measure(catalog, present, Long.MAX_VALUE);
+        Map<CatalogEntry.Key, Measured> present = new HashMap<>();
+        long bytes = measure(before, present, Long.MAX_VALUE);
         sizes = present;
-        long growth = Math.max(0, growth(catalog, before, changes));
+        long growth = measure(after, new HashMap<>(), bytes + limitBytes) - bytes;
         long limit = growth <= TRIFLE_BYTES ? limitBytes + limitBytes / 8 : limitBytes;
-        if (growth > 0 && before + reservedBytes + growth > limit) {
-            return OptionalLong.empty();
+        if (growth > 0 && bytes + growth > limit) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the definitions of all tables, views and roles may take at most " + (limitBytes >> 20) + " MiB");
         }
-        reservedBytes += growth;
-        return OptionalLong.of(growth);
-    }
-
-    void release(long bytes) {
-        reservedBytes -= bytes;
     }
 
     /** Drops, and the steps that renew a view or end its replacement, which must never be kept from their end. */
     private static boolean isUpkeep(CatalogChange change) {
         return change instanceof CatalogChange.DropView
                 || change instanceof CatalogChange.DropTable
-                || change.isGuard()
+                || change instanceof Premise
                 || (change instanceof CatalogChange.Replacing && !(change instanceof CatalogChange.ReplaceView));
     }
 
-    private long growth(Catalog catalog, long before, List<CatalogChange> changes) {
-        try {
-            return measure(catalog.apply(changes), new IdentityHashMap<>(), before + limitBytes) - before;
-        } catch (SqlException _) {
-            // The log will refuse them too, unless they build on a change that is still on its way.
-            return changes.stream()
-                    .mapToLong(change -> CHANGES.encode(change).length)
-                    .sum();
-        }
-    }
-
     /** The catalog's size, or any figure past {@code enough}. A long default is encoded again in each plan that reads its table. */
-    private long measure(Catalog catalog, IdentityHashMap<Object, Integer> measured, long enough) {
-        long bytes = add(0, catalog.tables(), TABLES, measured, enough);
-        bytes = add(bytes, catalog.runningViews(), VIEWS, measured, enough);
-        bytes = add(
-                bytes,
-                catalog.snapshot().replacements().requests().stream()
-                        .map(Replacements.Request::view)
-                        .toList(),
-                VIEWS,
-                measured,
-                enough);
-        bytes = add(bytes, catalog.roles().all(), ROLES, measured, enough);
-        bytes = add(bytes, catalog.indexes(), INDEXES, measured, enough);
-        return add(bytes, catalog.followed(), SOURCES, measured, enough);
-    }
-
-    private <T> long add(
-            long bytes, Collection<T> parts, Codec<T> codec, IdentityHashMap<Object, Integer> measured, long enough) {
-        long sum = bytes;
-        for (T part : parts) {
-            if (sum > enough) {
-                break;
-            }
-            Integer known = sizes.get(part);
-            int size = known != null ? known : codec.encode(part).length;
-            measured.put(part, size);
-            sum += size;
+    private long measure(Catalog catalog, Map<CatalogEntry.Key, Measured> measured, long enough) {
+        long sum = 0;
+        for (Iterator<CatalogEntry> entries = catalog.entries().iterator(); sum <= enough && entries.hasNext(); ) {
+            CatalogEntry entry = entries.next();
+            Measured known = sizes.get(entry.key());
+            int bytes = known != null && known.entry.equals(entry) ? known.bytes : ENTRIES.encode(entry).length;
+            measured.put(entry.key(), new Measured(entry, bytes));
+            sum += bytes;
         }
         return sum;
     }

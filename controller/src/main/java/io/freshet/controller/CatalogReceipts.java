@@ -10,13 +10,14 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the controller's voters remember of clients' transactions: receipts, fates, and the series of ids given out. */
@@ -25,6 +26,25 @@ final class CatalogReceipts {
 
     /** Proof that a writer's request made this version of the catalog. */
     record Receipt(long writer, Stamp stamp, long version) {}
+
+    /**
+     * A client's request, as the log has it.
+     *
+     * @param awaited if it only replaces views, the requests that it leaves pending
+     */
+    record Request(long writer, Stamp stamp, @Nullable TransactionId known, List<Long> awaited) {
+        static Request of(long writer, CatalogWrites.Change change, Catalog after) {
+            boolean onlyReplaces = change.changes().stream()
+                    .allMatch(each -> each instanceof CatalogChange.Replacing || each instanceof Premise);
+            List<Long> awaited = change.changes().stream()
+                    .flatMap(each -> onlyReplaces && each instanceof CatalogChange.ReplaceView(ViewDef view)
+                            ? Stream.of(view.id())
+                            : Stream.empty())
+                    .filter(after.replacements()::isPending)
+                    .toList();
+            return new Request(writer, change.stamp(), change.known(), awaited);
+        }
+    }
 
     /** Before format 4, {@code lastRequests} stood for {@code replacements}. */
     record Image(
@@ -64,7 +84,8 @@ final class CatalogReceipts {
     }
 
     /** What a request is answered with instead of being applied, or null if it is to be applied. */
-    CatalogWrites.@Nullable Reply answerInstead(long writer, CatalogWrites.Change change) {
+    CatalogWrites.@Nullable Reply answerInstead(Request change) {
+        long writer = change.writer();
         Stamp stamp = change.stamp();
         Receipt receipt = book.find(writer, stamp.id());
         if (receipt != null) {
@@ -85,24 +106,14 @@ final class CatalogReceipts {
                 : null;
     }
 
-    void issue(long writer, CatalogWrites.Change change, Catalog after) {
-        keep(new Receipt(writer, change.stamp(), after.version()));
+    void issue(Request change, Catalog after) {
+        keep(new Receipt(change.writer(), change.stamp(), after.version()));
         if (change.known() == null) {
             return;
         }
         fates.commit(change.known());
-        List<Long> pending = new ArrayList<>();
-        for (CatalogChange each : change.changes()) {
-            if (!(each instanceof CatalogChange.Replacing || each.isGuard())) {
-                return;
-            }
-            if (each instanceof CatalogChange.ReplaceView(ViewDef request)
-                    && after.replacements().isPending(request.id())) {
-                pending.add(request.id());
-            }
-        }
-        if (!pending.isEmpty()) {
-            replacements.put(change.known().value(), pending);
+        if (!change.awaited().isEmpty()) {
+            replacements.put(change.known().value(), change.awaited());
             if (replacements.size() > MAX_REPLACEMENTS) {
                 Map.Entry<Long, List<Long>> oldest = replacements.pollFirstEntry();
                 if (fateOf(oldest.getValue(), after) != Fate.COMMITTED) {

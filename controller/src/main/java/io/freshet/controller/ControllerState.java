@@ -10,17 +10,21 @@ import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogDelta;
+import io.freshet.plan.CatalogEntry;
+import io.freshet.plan.EarlierCatalog;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Membership;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the controller's voters agree on: the catalog, the log of moments, the placement and the membership. */
@@ -45,10 +50,11 @@ final class ControllerState {
                 long tickMicros,
                 @Nullable Map<String, Bookmark> bookmarks) implements Command {}
 
+        /** Only formats 2 to 4 logged changes, which were checked as they were applied. Each is turned into a {@link CommitCatalog}. */
         @Tag(2)
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
 
-        /** A client's change, which is made at most once however often it is logged. */
+        /** Likewise, for a client's change. */
         @Tag(3)
         record WriteCatalog(long writer, CatalogWrites.Change change) implements Command {}
 
@@ -63,7 +69,7 @@ final class ControllerState {
         record Place(Placement.Change change) implements Command {}
 
         /**
-         * Gives closing drafts their names, from the next moment in this log on.
+         * Gives closing drafts their names, from the next moment in this log on. Since format 5 it is part of a {@link CommitCatalog}.
          *
          * @param outdated by its draft's id, what is known of each predecessor that this build doesn't show; null before format 4
          */
@@ -96,13 +102,28 @@ final class ControllerState {
         /** Unless the catalog has this new table, whose rows its source has committed, it never will, and the rows are freed. */
         @Tag(20)
         record AbortTable(long id, String source) implements Command {}
+
+        /**
+         * What the leader has made of a change to the catalog.
+         *
+         * @param delta null if the catalog stays as it is
+         * @param request a client's, which takes effect at most once however often it is logged
+         * @param switched the drafts that take their names by it
+         */
+        @Tag(40)
+        record CommitCatalog(
+                @Nullable CatalogDelta delta,
+                CatalogReceipts.@Nullable Request request,
+                @Nullable SqlError refusal,
+                @Nullable SwitchViews switched)
+                implements Command {}
     }
 
     /** What a command did. */
     sealed interface Effect {
         record MomentAdded(Moment moment) implements Effect {}
 
-        record CatalogChanged(List<CatalogChange> changes, long version) implements Effect {}
+        record CatalogChanged(CatalogDelta delta) implements Effect {}
 
         record CatalogRefused(SqlError error) implements Effect {}
 
@@ -125,7 +146,7 @@ final class ControllerState {
 
         @Tag(1)
         record V1(
-                Catalog.Snapshot catalog,
+                EarlierCatalog catalog,
                 MomentLog.Image moments,
                 Placement placement,
                 Membership membership,
@@ -135,9 +156,25 @@ final class ControllerState {
                 @Nullable List<Long> abortedTables)
                 implements Image {}
 
-        /** Since format 4, these come first. */
+        /** In format 4, these come before a {@link V1}. */
         @Tag(2)
         record Definitions(CatalogPieces.Piece piece) implements Image {}
+
+        /** These come before a {@link V2}. */
+        @Tag(3)
+        record Entries(CatalogPieces.Piece piece) implements Image {}
+
+        @Tag(4)
+        record V2(
+                long catalogVersion,
+                MomentLog.Image moments,
+                Placement placement,
+                Membership membership,
+                CatalogReceipts.@Nullable Image receipts,
+                Map<Long, String> unfreedTables,
+                Witness.@Nullable Image witness,
+                List<Long> abortedTables)
+                implements Image {}
     }
 
     private final Consumer<Membership> onMembership;
@@ -193,8 +230,10 @@ final class ControllerState {
                 yield new Effect.Noted();
             }
             case Command.DisownSource(String source) -> disown(source);
-            case Command.ChangeCatalog change -> changeCatalog(change.changes());
-            case Command.WriteCatalog write -> write(write.writer(), write.change());
+            case Command.ChangeCatalog change -> commit(CatalogDesk.commandFor(change.changes(), null, catalog));
+            case Command.WriteCatalog write ->
+                commit(CatalogDesk.commandFor(write.writer(), write.change(), catalog, _ -> {}));
+            case Command.CommitCatalog commit -> commit(commit);
             case Command.Decide decide ->
                 new Effect.Told(new ControllerCalls.Decided(receipts.decide(decide.transaction(), catalog)));
             case Command.NewSeries series ->
@@ -204,7 +243,7 @@ final class ControllerState {
                 onMembership.accept(membership);
                 yield new Effect.MembershipSet();
             }
-            case Command.SwitchViews views -> changeCatalog(List.of(switchHere(views)));
+            case Command.SwitchViews views -> commit(CatalogDesk.commandFor(views, catalog));
             case Command.TableFreed(long id) -> {
                 unfreedTables.remove(id);
                 yield new Effect.Noted();
@@ -254,21 +293,28 @@ final class ControllerState {
         return new Effect.Noted();
     }
 
-    private Effect write(long writer, CatalogWrites.Change change) {
-        CatalogWrites.Reply instead = receipts.answerInstead(writer, change);
+    private Effect commit(Command.CommitCatalog commit) {
+        CatalogReceipts.Request request = commit.request();
+        CatalogWrites.Reply instead = request == null ? null : receipts.answerInstead(request);
         if (instead != null) {
             return new Effect.Answered(instead);
         }
-        Effect effect = change.changes().isEmpty()
-                ? new Effect.Answered(new CatalogWrites.Changed(change.stamp().id(), catalog.version()))
-                : changeCatalog(change.changes());
-        if (!(effect instanceof Effect.CatalogRefused)) {
-            receipts.issue(writer, change, catalog);
+        CatalogDelta delta = commit.delta();
+        SqlError refusal = delta == null ? commit.refusal() : refusalIfAborted(delta);
+        if (refusal != null) {
+            return new Effect.CatalogRefused(refusal);
+        }
+        Effect effect = delta == null
+                ? new Effect.Answered(new CatalogWrites.Changed(
+                        Check.notNull(request, "a request").stamp().id(), catalog.version()))
+                : changeCatalog(commit.switched() == null ? delta : delta.at(switchHere(commit.switched()), catalog));
+        if (request != null) {
+            receipts.issue(request, catalog);
         }
         return effect;
     }
 
-    private CatalogChange switchHere(Command.SwitchViews views) {
+    private CatalogChange.SwitchViews switchHere(Command.SwitchViews views) {
         Map<Long, Frontier> frontiers = new TreeMap<>();
         for (long id : views.drafts()) {
             catalog.view(id)
@@ -297,40 +343,41 @@ final class ControllerState {
                 .toList());
     }
 
-    private Effect changeCatalog(List<CatalogChange> changes) {
-        try {
-            changes.forEach(this::refuseIfAborted);
-            Catalog before = catalog;
-            catalog = catalog.apply(changes);
-            before.sources().stream()
-                    .filter(name -> !catalog.sources().contains(name))
-                    .forEach(moments::forget);
-            witness.releaseUnread(catalog, moments.heads());
-            witness.noteDrops(before, catalog);
-            for (CatalogChange change : changes) {
-                if (change instanceof CatalogChange.DropTable(long id)) {
-                    before.table(id).ifPresent(table -> unfreedTables.put(id, table.source()));
-                }
+    private Effect changeCatalog(CatalogDelta delta) {
+        Catalog before = catalog;
+        catalog = delta.applyTo(before);
+        before.sources().stream()
+                .filter(name -> !catalog.sources().contains(name))
+                .forEach(moments::forget);
+        witness.releaseUnread(catalog, moments.heads());
+        witness.noteDrops(before, catalog);
+        for (TableDef table : before.tables()) {
+            if (catalog.table(table.id()).isEmpty()
+                    && before.followed(table.source()).isEmpty()) {
+                unfreedTables.put(table.id(), table.source());
             }
-            return new Effect.CatalogChanged(changes, catalog.version());
-        } catch (SqlException e) {
-            return new Effect.CatalogRefused(e.error());
         }
+        return new Effect.CatalogChanged(delta);
     }
 
-    private void refuseIfAborted(CatalogChange change) {
-        if (change instanceof CatalogChange.CreateTable(TableDef table) && abortedTables.contains(table.id())) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access because table " + table.qualifiedName()
-                            + " took too long to reach the catalog, and its rows were discarded");
-        }
+    /** The leader can't check this, since an {@link Command.AbortTable} may be on its way through the log. */
+    private @Nullable SqlError refusalIfAborted(CatalogDelta delta) {
+        return delta.written()
+                .flatMap(entry ->
+                        entry instanceof CatalogEntry.Table(TableDef table) && abortedTables.contains(table.id())
+                                ? Stream.of(new SqlError(
+                                        SqlState.SERIALIZATION_FAILURE,
+                                        "could not serialize access because table " + table.qualifiedName()
+                                                + " took too long to reach the catalog, and its rows were discarded"))
+                                : Stream.empty())
+                .findFirst()
+                .orElse(null);
     }
 
     Checkpoint checkpoint() {
         CatalogPieces definitions = new CatalogPieces(catalog);
-        Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V1(
-                definitions.rest(),
+        Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V2(
+                catalog.version(),
                 moments.image(),
                 placement,
                 membership,
@@ -338,30 +385,45 @@ final class ControllerState {
                 unfreedTables,
                 witness.image(),
                 List.copyOf(abortedTables))));
-        return () -> definitions.hasNext()
-                ? Image.CODEC.encode(new Image.Definitions(definitions.next()))
-                : rest.nextPiece();
+        return () ->
+                definitions.hasNext() ? Image.CODEC.encode(new Image.Entries(definitions.next())) : rest.nextPiece();
     }
 
     Restore restore() {
-        CatalogPieces.Assembly definitions = new CatalogPieces.Assembly();
+        List<byte[]> definitions = new ArrayList<>();
+        List<CatalogEntry> entries = new ArrayList<>();
         return bytes -> {
             switch (Image.CODEC.decode(bytes)) {
-                case Image.Definitions(CatalogPieces.Piece piece) -> definitions.add(piece);
-                case Image.V1 image -> {
-                    catalog = definitions.finish(image.catalog());
-                    moments = new MomentLog(image.moments());
-                    placement = image.placement();
-                    receipts = new CatalogReceipts(image.receipts());
-                    witness = new Witness(image.witness());
-                    unfreedTables.clear();
-                    unfreedTables.putAll(Objects.requireNonNullElse(image.unfreedTables(), Map.of()));
-                    abortedTables.clear();
-                    abortedTables.addAll(Objects.requireNonNullElse(image.abortedTables(), List.of()));
-                    membership = image.membership();
-                    onMembership.accept(membership);
-                }
+                case Image.Entries(CatalogPieces.Piece piece) -> entries.addAll(piece.decode());
+                case Image.V2 image -> restore(entries, image);
+                case Image.Definitions(CatalogPieces.Piece piece) -> definitions.addAll(piece.entries());
+                case Image.V1 image ->
+                    restore(
+                            image.catalog().convert(definitions).entries(),
+                            new Image.V2(
+                                    image.catalog().version(),
+                                    image.moments(),
+                                    image.placement(),
+                                    image.membership(),
+                                    image.receipts(),
+                                    Objects.requireNonNullElse(image.unfreedTables(), Map.of()),
+                                    image.witness(),
+                                    Objects.requireNonNullElse(image.abortedTables(), List.of())));
             }
         };
+    }
+
+    private void restore(List<CatalogEntry> entries, Image.V2 image) {
+        catalog = Catalog.of(new Catalog.Snapshot(image.catalogVersion(), entries));
+        moments = new MomentLog(image.moments());
+        placement = image.placement();
+        receipts = new CatalogReceipts(image.receipts());
+        witness = new Witness(image.witness());
+        unfreedTables.clear();
+        unfreedTables.putAll(image.unfreedTables());
+        abortedTables.clear();
+        abortedTables.addAll(image.abortedTables());
+        membership = image.membership();
+        onMembership.accept(membership);
     }
 }

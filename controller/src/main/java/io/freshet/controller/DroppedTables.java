@@ -23,10 +23,13 @@ final class DroppedTables {
     private final ControllerState state;
     private final Map<String, SourceProbe> probes;
     private final Consumer<Command> log;
+    private final CatalogDesk desk;
     private final Timer ticker;
     private Set<Long> seenBefore = Set.of();
 
-    DroppedTables(Env env, ControllerState state, Map<String, SourceProbe> probes, Consumer<Command> log) {
+    DroppedTables(
+            Env env, ControllerState state, Map<String, SourceProbe> probes, CatalogDesk desk, Consumer<Command> log) {
+        this.desk = desk;
         this.state = state;
         this.probes = probes;
         this.log = log;
@@ -44,7 +47,7 @@ final class DroppedTables {
         if (table != null && table.generation() > fenced.generation()) {
             probe.announce(table);
         } else if (table != null) {
-            log.accept(new Command.ChangeCatalog(List.of(new CatalogChange.PassFence(table.id(), table.generation()))));
+            desk.change(List.of(new CatalogChange.PassFence(table.id(), table.generation())), () -> {});
         } else if (fenced.isTentative() && state.unfreedTables().containsKey(fenced.id())) {
             free(probe, fenced.id());
         } else if (fenced.isTentative()) {

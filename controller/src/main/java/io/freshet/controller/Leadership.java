@@ -123,7 +123,8 @@ final class Leadership {
                 standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE,
                 Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
-        droppedTables = new DroppedTables(env, state, probes, command -> propose(command, _ -> {}));
+        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
+        droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(
                 workers, succession, planner.saved(), () -> env.config().epoch());
@@ -132,9 +133,9 @@ final class Leadership {
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
-        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
+
         moves = new ShardMoves(env, stores);
-        switchovers = new Switchovers(env, state, this::proposeThen);
+        switchovers = new Switchovers(env, state, desk);
         ticker = env.every(TICK, () -> {
             workers.tick(TICK);
             planner.tick(TICK);
@@ -170,7 +171,7 @@ final class Leadership {
             }
             case Effect.CatalogChanged changed -> {
                 followSources();
-                watchers.catalogChanged(changed.changes());
+                watchers.catalogChanged(changed.delta());
             }
             case Effect.Placed _ -> {
                 placing = false;
@@ -196,7 +197,8 @@ final class Leadership {
                         .toList()));
             case ControllerCalls.FindMoment(Frontier frontier) ->
                 reply.accept(new ControllerCalls.FoundMoment(state.moments().lastAt(frontier)));
-            case ControllerCalls.TakeMoment _ ->
+            case ControllerCalls.TakeMoment _ -> {
+                long named = state.catalog().version();
                 finder.takeForReader(moment -> {
                     schedules.markAwaited(moment);
                     reply.accept(new ControllerCalls.FreshMoment(
@@ -206,8 +208,10 @@ final class Leadership {
                                     .filter(source -> !moment.frontier().has(source))
                                     .map(source -> state.moments().latest(List.of(source)))
                                     .filter(Objects::nonNull)
-                                    .toList()));
+                                    .toList(),
+                            named));
                 });
+            }
         }
     }
 

@@ -54,7 +54,7 @@ final class LeadershipRehearsal {
             while (pieces.hasNext()) {
                 Watch.PROTOCOL.replies().encode(new Watch.Definitions(pieces.next()));
             }
-            Watch.PROTOCOL.replies().encode(new Watch.RestOfCatalog(pieces.rest()));
+            Watch.PROTOCOL.replies().encode(new Watch.RestOfCatalog(catalog.version()));
             Workers workers = new Workers(0, PERIOD, PERIOD);
             List<Group> groups = Group.all(placement, catalog, workers);
             new Succession().tick(groups, PERIOD);

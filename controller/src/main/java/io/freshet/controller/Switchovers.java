@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class Switchovers {
 
     private final Env env;
     private final ControllerState state;
-    private final BiConsumer<Command, Runnable> propose;
+    private final CatalogDesk desk;
     private final StoreInspector stores;
     private final long keptNanos;
     private final Map<Long, Long> retiredAt = new HashMap<>();
@@ -48,11 +47,10 @@ final class Switchovers {
 
     private int unanswered;
 
-    /** {@code propose} calls back once the command has been applied. */
-    Switchovers(Env env, ControllerState state, BiConsumer<Command, Runnable> propose) {
+    Switchovers(Env env, ControllerState state, CatalogDesk desk) {
         this.env = env;
         this.state = state;
-        this.propose = propose;
+        this.desk = desk;
         this.stores = new StoreInspector(env);
         this.keptNanos = env.config().get(ClusterSetting.VIEWS_RETIRED).toNanos();
     }
@@ -143,7 +141,8 @@ final class Switchovers {
         }
         if (!toSwitch.isEmpty()) {
             LOG.info("Switching {} views to their new definitions", toSwitch.size());
-            submit(new Command.SwitchViews(toSwitch, outdated));
+            unanswered++;
+            desk.switchViews(new Command.SwitchViews(toSwitch, outdated), () -> unanswered--);
         }
     }
 
@@ -195,16 +194,16 @@ final class Switchovers {
                 .<CatalogChange>map(CatalogChange.ForgetRetired::new)
                 .toList();
         if (!expired.isEmpty()) {
-            submit(new Command.ChangeCatalog(expired));
+            submit(expired);
         }
     }
 
     private void change(CatalogChange change) {
-        submit(new Command.ChangeCatalog(List.of(change)));
+        submit(List.of(change));
     }
 
-    private void submit(Command command) {
+    private void submit(List<CatalogChange> changes) {
         unanswered++;
-        propose.accept(command, () -> unanswered--);
+        desk.change(changes, () -> unanswered--);
     }
 }

@@ -27,7 +27,7 @@ final class WatchFeed {
         this.link = link;
         this.turns = turns;
         this.pieces = new CatalogPieces(catalog);
-        waiting.add(new Watch.RestOfCatalog(pieces.rest()));
+        waiting.add(new Watch.RestOfCatalog(catalog.version()));
     }
 
     boolean isOpen() {

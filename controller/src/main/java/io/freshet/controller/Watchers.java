@@ -5,7 +5,7 @@ import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RunHealth;
 import io.freshet.controller.protocol.Watch;
-import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogDelta;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -81,8 +81,8 @@ final class Watchers {
         };
     }
 
-    void catalogChanged(List<CatalogChange> changes) {
-        broadcast(new Watch.CatalogChanged(changes));
+    void catalogChanged(CatalogDelta delta) {
+        broadcast(new Watch.CatalogChanged(delta));
     }
 
     void membershipChanged() {

@@ -8,6 +8,8 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Premise;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,18 @@ class CatalogDeskTest {
     }
 
     @Test
+    void aBackupsDefinitionsPassTheLimit() {
+        deskWith(1)
+                .write(
+                        1,
+                        new CatalogWrites.Change(new Stamp(0, 0, Stamp.Attempt.FIRST), List.of(create(1)), null, true),
+                        replies::add);
+        commit();
+
+        assertThat(replies.getLast()).isInstanceOf(CatalogWrites.Changed.class);
+    }
+
+    @Test
     void aChangeThatAnEarlierLeaderLetInIsNotCalledRefused() {
         write(create(1));
         long id = requests - 1;
@@ -62,11 +76,11 @@ class CatalogDeskTest {
         write(create(1));
         String name = state.catalog().table(1).orElseThrow().name();
         desk = deskWith(1);
-        assertThat(write(new CatalogChange.RequireNoSuccessor(2, "a", name), new CatalogChange.DropTable(2)))
+        assertThat(write(new Premise.NameMeans(new QualifiedName("a", name), 2L), new CatalogChange.DropTable(2)))
                 .isInstanceOfSatisfying(
                         CatalogWrites.Refused.class,
                         refused -> assertThat(refused.error().state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
-        assertThat(write(new CatalogChange.RequireNoSuccessor(1, "a", name), new CatalogChange.DropTable(1)))
+        assertThat(write(new Premise.NameMeans(new QualifiedName("a", name), 1L), new CatalogChange.DropTable(1)))
                 .isInstanceOf(CatalogWrites.Changed.class);
     }
 
@@ -89,7 +103,8 @@ class CatalogDeskTest {
     }
 
     private void commit() {
-        log.forEach(Runnable::run);
-        log.clear();
+        while (!log.isEmpty()) {
+            log.removeFirst().run();
+        }
     }
 }

@@ -1,11 +1,13 @@
 package io.freshet.plan;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -26,17 +27,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables and views of a cluster at one version. A gateway checks DDL against its copy, and the controller checks it
- * again with the same code.
+ * The objects of a cluster at one version. Each has an id for life, and names are only a way to find it. A gateway binds DDL to its
+ * copy. The controller's leader checks it again with the same code, and logs the {@link CatalogDelta} that results.
  */
 public final class Catalog {
-    /** The schema that holds every view. */
-    public static final String VIEW_SCHEMA = "public";
+    /** The schema of the views that name no other. */
+    public static final String PUBLIC = "public";
 
     private final long version;
 
     // Only a CatalogEdit changes these, before anybody else has the catalog.
-    final SortedSet<String> sources;
+    final SortedSet<String> sources = new TreeSet<>();
     final Map<String, SourceDef> followed = new TreeMap<>();
     final Map<Long, Long> followedRevisions = new TreeMap<>();
     private final Map<Long, TableDef> tables = new LinkedHashMap<>();
@@ -45,10 +46,11 @@ public final class Catalog {
     /** The identities that release 0.2.0 gave to several tables, until their source's next snapshot. */
     private final Set<Long> sharedRelations = new HashSet<>();
 
-    final ViewNames views;
-    final Replacements replacements;
-    final List<IndexDef> indexes;
-    private Roles roles;
+    final ViewNames views = new ViewNames(List.of());
+    final Replacements replacements = new Replacements(views);
+    final Map<Long, IndexDef> indexes = new LinkedHashMap<>();
+    final Map<CatalogEntry.Key, Property> properties = new LinkedHashMap<>();
+    Roles roles;
     private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
 
     /** In a {@link #preview}, the catalog that it was made from. */
@@ -58,58 +60,95 @@ public final class Catalog {
 
     private record TableName(String source, String name) {}
 
-    /** A catalog in a form that {@code Codec} can encode. Each view comes after those that it reads. */
-    public record Snapshot(
-            long version,
-            List<String> sources,
-            List<SourceDef> followed,
-            List<TableDef> tables,
-            List<ViewDef> views,
-            List<RoleDef> roles,
-            List<IndexDef> indexes,
-            Replacements.Saved replacements,
-            @Nullable Map<Long, Long> followedRevisions) {}
+    /** A catalog in a form that {@code Codec} can encode. */
+    public record Snapshot(long version, List<CatalogEntry> entries) {}
 
-    private Catalog(long version, Snapshot contents, Roles roles) {
+    private Catalog(long version, List<CatalogEntry> entries) {
         this.version = version;
-        this.roles = roles;
-        this.sources = new TreeSet<>(contents.sources);
-        contents.followed.forEach(source -> followed.put(source.name(), source));
-        followedRevisions.putAll(Objects.requireNonNullElse(contents.followedRevisions, Map.of()));
-        this.views = new ViewNames(contents.views);
-        this.replacements = new Replacements(views, contents.replacements);
-        this.indexes = new ArrayList<>(contents.indexes);
-        contents.tables.forEach(this::add);
+        List<RoleDef> allRoles = new ArrayList<>();
+        for (CatalogEntry entry : entries) {
+            switch (entry) {
+                case CatalogEntry.Source(String name) -> sources.add(name);
+                case CatalogEntry.Followed(SourceDef source, long revision) -> {
+                    sources.add(source.name());
+                    followed.put(source.name(), source);
+                    followedRevisions.put(source.id(), revision);
+                }
+                case CatalogEntry.Table(TableDef table) -> add(table);
+                case CatalogEntry.View named when named.stage() == CatalogEntry.Kind.VIEW -> views.put(named.view());
+                case CatalogEntry.View _, CatalogEntry.Request _, CatalogEntry.Closing _, CatalogEntry.Ending _ ->
+                    replacements.load(entry);
+                case CatalogEntry.Index(IndexDef index) -> indexes.put(index.id(), index);
+                case CatalogEntry.Role(RoleDef role) -> allRoles.add(role);
+                case Property property -> set(property);
+            }
+        }
+        this.roles = Roles.of(allRoles);
     }
 
     public static Catalog empty(Collection<String> sources) {
-        return of(new Snapshot(
+        return new Catalog(
                 0,
-                List.copyOf(sources),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.copyOf(Roles.INITIAL.all()),
-                List.of(),
-                Replacements.Saved.NONE,
-                null));
+                Stream.<CatalogEntry>concat(
+                                sources.stream().map(CatalogEntry.Source::new),
+                                Roles.INITIAL.all().stream().map(CatalogEntry.Role::new))
+                        .toList());
     }
 
     public static Catalog of(Snapshot snapshot) {
-        return new Catalog(snapshot.version, snapshot, Roles.of(snapshot.roles));
+        return new Catalog(snapshot.version, snapshot.entries);
     }
 
     public Snapshot snapshot() {
-        return new Snapshot(
-                version,
-                List.copyOf(sources),
-                List.copyOf(followed()),
-                List.copyOf(tables()),
-                List.copyOf(views()),
-                List.copyOf(roles.all()),
-                List.copyOf(indexes),
-                replacements.save(),
-                new TreeMap<>(followedRevisions));
+        return new Snapshot(version, entries());
+    }
+
+    /** All of it. Each view comes after those that it reads. */
+    public List<CatalogEntry> entries() {
+        List<CatalogEntry> all = new ArrayList<>();
+        roles.all().forEach(role -> all.add(new CatalogEntry.Role(role)));
+        sources.forEach(name -> all.add(followed(name)
+                .<CatalogEntry>map(source -> new CatalogEntry.Followed(source, revisionOf(source)))
+                .orElseGet(() -> new CatalogEntry.Source(name))));
+        tables().forEach(table -> all.add(new CatalogEntry.Table(table)));
+        views().forEach(view -> all.add(new CatalogEntry.View(CatalogEntry.Kind.VIEW, view)));
+        replacements.save(all::add);
+        indexes().forEach(index -> all.add(new CatalogEntry.Index(index)));
+
+        all.addAll(properties.values());
+        return all;
+    }
+
+    /** Whether there is an object with this id. That of a table or view is its relation. */
+    public boolean has(long object) {
+        return hasRelation(object)
+                || indexes.containsKey(object)
+                || followed.values().stream().anyMatch(source -> source.id() == object);
+    }
+
+    /** See {@link Property.Version}. */
+    public long versionOf(long object) {
+        return properties.get(new CatalogEntry.Key(CatalogEntry.Kind.VERSION, object)) instanceof Property.Version known
+                ? known.number()
+                : 0;
+    }
+
+    /** The id of the table, view or index that has this name. */
+    public Optional<Long> relationNamed(QualifiedName name) {
+        return name.schema().equals(PUBLIC)
+                ? view(name.name())
+                        .map(ViewDef::relation)
+                        .or(() -> index(name.name()).map(IndexDef::id))
+                : table(name.schema(), name.name()).map(this::relationOf);
+    }
+
+    /** A schema's id. Those that no statement makes have negative ones. */
+    public Optional<Long> schemaNamed(String name) {
+        return followed(name)
+                .map(SourceDef::id)
+                .or(() -> name.equals(PUBLIC) || sources.contains(name)
+                        ? Optional.of(Hashing.hash(name.getBytes(StandardCharsets.UTF_8)) | Long.MIN_VALUE)
+                        : Optional.empty());
     }
 
     public Roles roles() {
@@ -173,13 +212,13 @@ public final class Catalog {
     }
 
     public List<IndexDef> indexes() {
-        return Collections.unmodifiableList(indexes);
+        return List.copyOf(indexes.values());
     }
 
     public List<IndexDef> indexesOf(ViewDef view) {
         Map<Long, List<IndexDef>> known = indexesByRelation;
         if (known == null) {
-            known = indexes.stream().collect(Collectors.groupingBy(IndexDef::relation));
+            known = indexes.values().stream().collect(Collectors.groupingBy(IndexDef::relation));
             indexesByRelation = known;
         }
         return known.getOrDefault(view.relation(), List.of()).stream()
@@ -188,7 +227,9 @@ public final class Catalog {
     }
 
     public Optional<IndexDef> index(String name) {
-        return indexes.stream().filter(index -> index.name().equals(name)).findFirst();
+        return indexes.values().stream()
+                .filter(index -> index.name().equals(name))
+                .findFirst();
     }
 
     public Optional<TableDef> table(long id) {
@@ -225,7 +266,7 @@ public final class Catalog {
 
     /** This catalog with other tables in a source, for planning its views again. They are left as they are. */
     public Catalog withTables(String source, List<TableDef> others) {
-        Catalog ahead = new Catalog(version, snapshot(), roles);
+        Catalog ahead = new Catalog(version, entries());
         ahead.setTables(source, others);
         return ahead;
     }
@@ -318,8 +359,14 @@ public final class Catalog {
         if (replacements.retired().isEmpty() || views().stream().allMatch(view -> seq > view.switchSeq())) {
             return this;
         }
-        Catalog then = new Catalog(version, snapshot(), roles);
-        views().forEach(view -> then.views.put(definitionAt(view, seq)));
+        Catalog then = new Catalog(version, entries());
+        for (ViewDef view : views()) {
+            ViewDef counting = definitionAt(view, seq);
+            then.views.put(counting);
+            if (!counting.isWrittenAs(view)) {
+                then.set(new Property.Version(view.relation(), versionOf(view.relation()) - 1));
+            }
+        }
         return then;
     }
 
@@ -349,7 +396,7 @@ public final class Catalog {
     }
 
     private Catalog ahead() {
-        Catalog ahead = new Catalog(version, snapshot(), roles);
+        Catalog ahead = new Catalog(version, entries());
         ahead.previewed = this;
         return ahead;
     }
@@ -386,9 +433,13 @@ public final class Catalog {
      * @throws SqlException if a name is taken, an input is gone, or something still depends on what is dropped
      */
     public Catalog apply(List<CatalogChange> changes) {
-        Catalog next = new Catalog(version + 1, snapshot(), roles);
-        next.roles = new CatalogEdit(next).make(changes);
+        Catalog next = new Catalog(version + 1, entries());
+        new CatalogEdit(next).make(changes);
         return next;
+    }
+
+    void set(Property property) {
+        properties.put(property.key(), property);
     }
 
     void setTables(String source, List<TableDef> others) {

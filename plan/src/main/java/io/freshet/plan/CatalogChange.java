@@ -9,55 +9,37 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
-public sealed interface CatalogChange {
-    /** Whether it changes nothing, and only checks that a name means what it did when its statement was bound. */
-    default boolean isGuard() {
-        return this instanceof RequireNoSuccessor || this instanceof RequireDefinition;
-    }
+public sealed interface CatalogChange permits Premise, CatalogChange.Step {
+    /** Unlike a premise, it changes something. */
+    sealed interface Step extends CatalogChange {}
 
     @Tag(1)
-    record CreateSource(SourceDef source) implements CatalogChange {}
+    record CreateSource(SourceDef source) implements Step {}
 
     /** Makes this the definition of the source with its id. */
     @Tag(2)
-    record AlterSource(SourceDef source) implements CatalogChange {}
-
-    /** Fails unless this is still the source's definition. An {@link AlterSource} alone would undo any that came between. */
-    @Tag(42)
-    record RequireSource(SourceDef source) implements CatalogChange {}
+    record AlterSource(SourceDef source) implements Step {}
 
     /** Drops a PostgreSQL source with its tables. */
     @Tag(3)
-    record DropSource(long id) implements CatalogChange {}
+    record DropSource(long id) implements Step {}
 
     @Tag(4)
-    record CreateTable(TableDef table) implements CatalogChange {}
+    record CreateTable(TableDef table) implements Step {}
 
     /** Makes this the table's definition. It must have been derived from the present one. */
     @Tag(5)
-    record AlterTable(TableDef table) implements CatalogChange {}
-
-    /** Fails unless the table is at this {@link TableDef#revision}. An {@link AlterTable} alone can't tell a dropped column from its own new one. */
-    @Tag(20)
-    record RequireRevision(long table, int revision) implements CatalogChange {}
-
-    /** Fails if the name of a table, view or index that a transaction drops has come to stand for another. */
-    @Tag(40)
-    record RequireNoSuccessor(long id, String schema, String name) implements CatalogChange {}
-
-    /** Fails unless the view's name still stands for the definition with this id. */
-    @Tag(41)
-    record RequireDefinition(long id, String name) implements CatalogChange {}
+    record AlterTable(TableDef table) implements Step {}
 
     @Tag(6)
-    record DropTable(long id) implements CatalogChange {}
+    record DropTable(long id) implements Step {}
 
     /**
      * Decides the DDL that fenced a table at this {@link TableDef#generation}, and fails if that has been decided. With
      * the DDL's changes it commits them. On its own it aborts them.
      */
     @Tag(19)
-    record PassFence(long table, int generation) implements CatalogChange {}
+    record PassFence(long table, int generation) implements Step {}
 
     /**
      * Makes these a PostgreSQL source's tables. The views that they no longer suit take new definitions, without waiting
@@ -66,30 +48,29 @@ public sealed interface CatalogChange {
      * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
      */
     @Tag(7)
-    record FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views)
-            implements CatalogChange {}
+    record FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views) implements Step {}
 
     /** A new definition, made from the one with the id {@code predecessor}. */
     record Replanned(long predecessor, ViewDef view) {}
 
     @Tag(8)
-    record CreateView(ViewDef view) implements CatalogChange {}
+    record CreateView(ViewDef view) implements Step {}
 
     /** Drops the view with this {@link ViewDef#relation}. */
     @Tag(9)
-    record DropView(long id) implements CatalogChange {}
+    record DropView(long id) implements Step {}
 
     @Tag(10)
-    record CreateIndex(IndexDef index) implements CatalogChange {}
+    record CreateIndex(IndexDef index) implements Step {}
 
     @Tag(11)
-    record DropIndex(long id) implements CatalogChange {}
+    record DropIndex(long id) implements Step {}
 
     @Tag(12)
-    record ChangeRole(RoleChange change) implements CatalogChange {}
+    record ChangeRole(RoleChange change) implements Step {}
 
     /** The steps of replacing views, in their order. See {@link Replacements}. */
-    sealed interface Replacing extends CatalogChange {}
+    sealed interface Replacing extends Step {}
 
     /** Asks for a new definition of the view with the same relation. Its id names the request. */
     @Tag(13)

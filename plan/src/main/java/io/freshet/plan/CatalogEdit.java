@@ -6,7 +6,6 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.access.Revocation;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
-import io.freshet.plan.access.Roles;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,36 +20,30 @@ final class CatalogEdit {
     private final Catalog next;
     private final List<RoleChange> roleChanges = new ArrayList<>();
 
+    private boolean knowsDependents;
+
     CatalogEdit(Catalog next) {
         this.next = next;
     }
 
-    /** Returns the roles that result. */
-    Roles make(List<CatalogChange> changes) {
+    void make(List<CatalogChange> changes) {
         for (CatalogChange change : changes) {
             switch (change) {
+                case Premise.KnowsDependents _ -> knowsDependents = true;
+                case Premise premise -> {
+                    settleRoles();
+                    premise.require(next);
+                }
                 case CatalogChange.CreateSource(SourceDef source) -> create(source);
                 case CatalogChange.AlterSource(SourceDef source) ->
-                    followed(source.id()).ifPresent(old -> next.followed.put(old.name(), source));
-                case CatalogChange.RequireSource(SourceDef source) -> {
-                    if (followed(source.id()).filter(source::equals).isEmpty()) {
-                        throw changedMeanwhile("source " + source.name());
-                    }
-                }
+                    followed(source.id()).ifPresent(old -> {
+                        next.followed.put(old.name(), source);
+                        raiseVersion(old.id());
+                    });
                 case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
                 case CatalogChange.CreateTable(TableDef table) -> create(table);
                 case CatalogChange.AlterTable(TableDef table) -> alter(table);
-                case CatalogChange.RequireRevision(long id, int revision) ->
-                    next.table(id).filter(table -> table.revision() != revision).ifPresent(table -> {
-                        throw alteredMeanwhile(table);
-                    });
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
-                case CatalogChange.RequireNoSuccessor dropped -> require(dropped);
-                case CatalogChange.RequireDefinition(long id, String name) -> {
-                    if (next.views.withId(id) == null) {
-                        throw changedMeanwhile("materialized view " + name);
-                    }
-                }
                 case CatalogChange.PassFence fence -> pass(fence);
                 case CatalogChange.FollowTables follow ->
                     followed(follow.source()).ifPresent(source -> follow(source, follow));
@@ -58,7 +51,7 @@ final class CatalogEdit {
                 case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
                 case CatalogChange.Replacing step -> replace(step);
                 case CatalogChange.CreateIndex(IndexDef index) -> create(index);
-                case CatalogChange.DropIndex(long id) -> next.indexes.removeIf(index -> index.id() == id);
+                case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
                 case CatalogChange.ChangeRole(RoleChange role) -> {
                     roleChanges.add(role);
                     if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
@@ -68,8 +61,19 @@ final class CatalogEdit {
             }
         }
         next.replacements.settle(next.version());
-        next.indexes.removeIf(index -> !isIndexable(index));
-        return next.roles().apply(roleChanges, next::hasRelation);
+        next.indexes.values().removeIf(index -> !isIndexable(index));
+        settleRoles();
+        next.properties.values().removeIf(property -> !next.has(property.object()));
+    }
+
+    /** Copying the roles is dear, so their changes wait until something reads them. */
+    private void settleRoles() {
+        next.roles = next.roles.apply(roleChanges, next::has);
+        roleChanges.clear();
+    }
+
+    private void raiseVersion(long object) {
+        next.set(new Property.Version(object, next.versionOf(object) + 1));
     }
 
     private Optional<SourceDef> followed(long id) {
@@ -190,24 +194,13 @@ final class CatalogEdit {
             }
         }
         next.add(table.atGeneration(current.generation()));
+        raiseVersion(table.id());
     }
 
     private static SqlException alteredMeanwhile(TableDef table) {
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE,
                 "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
-    }
-
-    private void require(CatalogChange.RequireNoSuccessor dropped) {
-        String name = dropped.name();
-        Optional<Long> holder = dropped.schema().equals(Catalog.VIEW_SCHEMA)
-                ? next.view(name)
-                        .map(ViewDef::relation)
-                        .or(() -> next.index(name).map(IndexDef::id))
-                : next.table(dropped.schema(), name).map(TableDef::id);
-        if (holder.isPresent() && holder.get() != dropped.id()) {
-            throw changedMeanwhile(dropped.schema() + "." + name);
-        }
     }
 
     private void pass(CatalogChange.PassFence fence) {
@@ -229,7 +222,7 @@ final class CatalogEdit {
         // Or be new too, and have got other sources that way. Earlier releases missed that, and their changes may be
         // replayed.
         boolean isAsBound = plan.equals(view.plan())
-                && (!view.isOfThisDialect()
+                && (view.hasLaxRules()
                         || plan.find(Plan.ViewScan.class).isEmpty()
                         || next.sourcesOf(plan).equals(view.sources()));
         ViewDef bound = isAsBound ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
@@ -237,14 +230,14 @@ final class CatalogEdit {
     }
 
     private void create(IndexDef index) {
-        if (!next.indexes.contains(index)) {
+        if (!next.indexes.containsKey(index.id())) {
             requireFree(index.name());
             if (!isIndexable(index)) {
                 throw new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
                         "could not serialize access because the view of index " + index.name() + " changed meanwhile");
             }
-            next.indexes.add(index);
+            next.indexes.put(index.id(), index);
         }
     }
 
@@ -271,7 +264,7 @@ final class CatalogEdit {
             case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
             case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(List.of(drafts));
             case CatalogChange.CloseSwitches(List<List<Long>> switches) -> next.replacements.close(switches);
-            case CatalogChange.SwitchViews change -> next.replacements.complete(change);
+            case CatalogChange.SwitchViews change -> next.replacements.complete(change, this::raiseVersion);
             case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(id);
         }
     }
@@ -286,6 +279,8 @@ final class CatalogEdit {
         refuseIfRead(view.id(), "materialized view " + view.name());
         next.replacements.dropped(view);
         next.views.remove(view.relation());
+        // It may be made again in this batch.
+        raiseVersion(view.relation());
     }
 
     /** Views and indexes share their schema. */
@@ -331,7 +326,9 @@ final class CatalogEdit {
                             .draftOf(first)
                             .filter(next.replacements::isClosing)
                             .isPresent();
-            throw isSwitching ? changedMeanwhile("materialized view " + first.name()) : dependedOn(what, first);
+            throw isSwitching || knowsDependents
+                    ? changedMeanwhile("materialized view " + first.name())
+                    : dependedOn(what, first);
         }
     }
 

@@ -65,7 +65,7 @@ final class Drafts {
                 && kept.plan().equals(plan)
                 && kept.columns().equals(base.columns())
                 && kept.sql().equals(base.sql())
-                && (!base.isOfThisDialect() || labelIds(kept).equals(labelIds(base)))) {
+                && (base.hasLaxRules() || labelIds(kept).equals(labelIds(base)))) {
             return kept;
         }
         return base.withPlan(base.derivedId(version), plan, Catalog.sourcesOf(plan, this::resolve));

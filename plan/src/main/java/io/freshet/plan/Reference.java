@@ -86,7 +86,7 @@ public record Reference(
                 List<Column> columns = IntStream.range(0, view.columns().size())
                         .mapToObj(place -> column(view.columns().get(place), 0, needed.get(place)))
                         .toList();
-                references.add(new Reference(Catalog.VIEW_SCHEMA, view.name(), view.relation(), columns));
+                references.add(new Reference(Catalog.PUBLIC, view.name(), view.relation(), columns));
             }
         });
         return references;

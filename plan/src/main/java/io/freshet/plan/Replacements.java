@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,11 +45,11 @@ public final class Replacements {
     private static final int KEPT_ENDINGS = 256;
 
     private final ViewNames named;
-    private final List<Request> requests;
-    private final SortedSet<Long> closing;
-    private final List<Ending> endings;
-    private final RetiredViews retired;
-    private ViewNames drafts;
+    private final List<Request> requests = new ArrayList<>();
+    private final SortedSet<Long> closing = new TreeSet<>();
+    private final List<Ending> endings = new ArrayList<>();
+    private final RetiredViews retired = new RetiredViews();
+    private ViewNames drafts = new ViewNames(List.of());
 
     /**
      * A definition that was asked for. Those of one {@code batch} came from one transaction. A renewal is a batch of its own.
@@ -60,37 +62,26 @@ public final class Replacements {
     /** How a request ended: with a switch, or else with the error. */
     public record Ending(long request, @Nullable SqlError error) {}
 
-    /**
-     * All of it, in a form that {@code Codec} can encode.
-     *
-     * @param closing ids of drafts
-     * @param retired each after those that it reads
-     */
-    public record Saved(
-            List<Request> requests,
-            List<ViewDef> drafts,
-            List<Long> closing,
-            List<ViewDef> retired,
-            List<Ending> endings) {
-        static final Saved NONE = new Saved(List.of(), List.of(), List.of(), List.of(), List.of());
-    }
-
-    Replacements(ViewNames named, Saved saved) {
+    Replacements(ViewNames named) {
         this.named = named;
-        this.requests = new ArrayList<>(saved.requests);
-        this.drafts = new ViewNames(saved.drafts);
-        this.closing = new TreeSet<>(saved.closing);
-        this.retired = new RetiredViews(saved.retired);
-        this.endings = new ArrayList<>(saved.endings);
     }
 
-    Saved save() {
-        return new Saved(
-                List.copyOf(requests),
-                List.copyOf(drafts()),
-                List.copyOf(closing),
-                retired.all(),
-                List.copyOf(endings));
+    void load(CatalogEntry entry) {
+        switch (entry) {
+            case CatalogEntry.Request(Request request) -> requests.add(request);
+            case CatalogEntry.View draft when draft.stage() == CatalogEntry.Kind.DRAFT -> drafts.put(draft.view());
+            case CatalogEntry.View other -> retired.addLast(other.view());
+            case CatalogEntry.Closing(long draft) -> closing.add(draft);
+            default -> endings.add(((CatalogEntry.Ending) entry).ending());
+        }
+    }
+
+    void save(Consumer<CatalogEntry> entries) {
+        requests.forEach(request -> entries.accept(new CatalogEntry.Request(request)));
+        drafts().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.DRAFT, view)));
+        closing.forEach(draft -> entries.accept(new CatalogEntry.Closing(draft)));
+        retired().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.RETIRED, view)));
+        endings.forEach(ending -> entries.accept(new CatalogEntry.Ending(ending)));
     }
 
     public Collection<ViewDef> drafts() {
@@ -278,7 +269,8 @@ public final class Replacements {
         }
     }
 
-    void complete(CatalogChange.SwitchViews change) {
+    /** @param onRewritten told of each view that takes another query */
+    void complete(CatalogChange.SwitchViews change, LongConsumer onRewritten) {
         Set<Long> replaced = new HashSet<>();
         Set<Long> unambiguous = new HashSet<>(Objects.requireNonNullElse(change.unambiguous(), List.of()));
         List<ViewDef> before = List.copyOf(named.all());
@@ -287,6 +279,9 @@ public final class Replacements {
             if (frontier != null && closing.remove(draft.id())) {
                 ViewDef old = named.require(draft.name());
                 replaced.add(old.id());
+                if (!draft.isWrittenAs(old)) {
+                    onRewritten.accept(old.relation());
+                }
                 promote(draft.succeeding(old, change.seq(), frontier, unambiguous.contains(draft.id())));
             }
         }

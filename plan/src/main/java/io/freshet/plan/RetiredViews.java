@@ -18,8 +18,8 @@ final class RetiredViews {
 
     private record Links(Map<Long, List<Long>> readers, Map<Long, List<Long>> ofRelation) {}
 
-    RetiredViews(List<ViewDef> views) {
-        views.forEach(view -> byId.put(view.id(), view));
+    void addLast(ViewDef view) {
+        byId.put(view.id(), view);
     }
 
     List<ViewDef> all() {

@@ -66,11 +66,6 @@ public record SourceDef(
         return new SourceDef(id, name, others, publication, describedAt, resyncs);
     }
 
-    /** The changes that put another definition in this one's place, or give 40001 if some other has taken it. */
-    public List<CatalogChange> changesTo(SourceDef next) {
-        return List.of(new CatalogChange.RequireSource(this), new CatalogChange.AlterSource(next));
-    }
-
     /** Why no source, built-in or not, may have this name; or null if one may. */
     public static @Nullable String objectionTo(String name) {
         if (!name.matches("[a-z][a-z0-9_]{0,62}")) {

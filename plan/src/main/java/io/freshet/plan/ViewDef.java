@@ -12,6 +12,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.TimeZones;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -172,7 +173,12 @@ public record ViewDef(
      * orders, and their changes may be replayed. Their views are planned again before anybody sees them.
      */
     Plan guardedPlan() {
-        return dialect == null || dialect.startsWith("2 ") ? InheritedOrders.ignored(plan) : plan;
+        return hasLaxRules() ? InheritedOrders.ignored(plan) : plan;
+    }
+
+    /** Whether release 0.1.0 or 0.2.0 planned it. Their logs must be replayed by their own rules. */
+    boolean hasLaxRules() {
+        return dialect == null || dialect.startsWith("2 ");
     }
 
     public ViewDef withMeanings(List<Reference> meanings) {
@@ -268,7 +274,21 @@ public record ViewDef(
     ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier, boolean unambiguous) {
         boolean wasAmbiguous = earlier.since != null && earlier.since.mayHaveEarlierRows(frontier);
         Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
-        Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier), unambiguous && !wasAmbiguous);
+        return withSwitch(new Switch(earlier.id, seq, frontier, before.with(frontier), unambiguous && !wasAmbiguous));
+    }
+
+    /** Whether this is that definition, as far as can be told without looking into it, but for where it took over. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCopyOf(ViewDef other) {
+        return plan == other.plan && references == other.references && equals(other.withSwitch(since));
+    }
+
+    /** Whether one statement wrote both, so that one is the other planned again. */
+    boolean isWrittenAs(ViewDef other) {
+        return sql.equals(other.sql) && Objects.equals(writtenAt, other.writtenAt);
+    }
+
+    ViewDef withSwitch(@Nullable Switch point) {
         return new ViewDef(
                 id,
                 name,

@@ -59,9 +59,13 @@ class CatalogTest {
         SourceDef moved = source.on(List.of(new SourceDef.Server("host", 5432, "db", "user", "", Map.of())));
         Catalog before = empty.apply(new CatalogChange.CreateSource(source));
         for (List<SourceDef> race : List.of(List.of(source.resynced(), moved), List.of(moved, source.resynced()))) {
-            Catalog after = before.apply(source.changesTo(race.getFirst()));
+            Catalog after = before.apply(List.of(
+                    Premise.AtVersion.of(source.id(), "source " + source.name(), before),
+                    new CatalogChange.AlterSource(race.getFirst())));
             assertThat(after.followed("shop")).contains(race.getFirst());
-            assertThatThrownBy(() -> after.apply(source.changesTo(race.getLast())))
+            assertThatThrownBy(() -> after.apply(List.of(
+                            Premise.AtVersion.of(source.id(), "source " + source.name(), before),
+                            new CatalogChange.AlterSource(race.getLast()))))
                     .isInstanceOfSatisfying(
                             SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
             // Stored logs hold it with no guard.

@@ -73,7 +73,7 @@ public final class PostgresSources {
         SourceDef moved = source.on(servers(primary, standbys));
         try (Sessions sessions = new Sessions(config)) {
             return new Outcome(
-                    source.changesTo(moved),
+                    List.of(new CatalogChange.AlterSource(moved)),
                     Prerequisites.check(sessions, moved, false).notices());
         }
     }

@@ -24,13 +24,13 @@ class AlterationTest {
             catalog = catalog.apply(bind("ALTER TABLE s.t " + other));
         }
 
-        assertThatThrownBy(() -> catalog.apply(late)).hasMessageContaining("was altered meanwhile");
+        assertThatThrownBy(() -> catalog.apply(late)).hasMessageContaining("table s.t changed meanwhile");
     }
 
     private List<CatalogChange> bind(String sql) {
         Environment environment = new Environment(catalog, SystemObjects.NONE, () -> 1);
         return ((Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of())
                         .statement())
-                .changes();
+                .guarded();
     }
 }

@@ -58,6 +58,6 @@ class CascadeTest {
         Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);
         catalog = catalog.apply(((Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of())
                         .statement())
-                .changes());
+                .guarded());
     }
 }

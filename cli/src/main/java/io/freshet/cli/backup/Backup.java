@@ -74,8 +74,8 @@ public final class Backup {
         require(WholeBackup.open(backup.root()).verifyRows() == rows, "the backup does not read as it was written");
         return new Summary(
                 rows,
-                manifest.catalog().tables().size(),
-                manifest.catalog().views().size(),
+                Catalog.of(manifest.catalog()).tables().size(),
+                Catalog.of(manifest.catalog()).views().size(),
                 manifest.frontier(),
                 skipped);
     }

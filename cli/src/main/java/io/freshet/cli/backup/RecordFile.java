@@ -18,8 +18,8 @@ import java.util.zip.ZipException;
 
 /** Writes a gzip file of a format version and then records, each after its length. Gzip's checksum covers it all. */
 final class RecordFile<T> implements Closeable {
-    /** Versions 1 and 2 have the records of folder formats 2 and 3, which the codec still reads. */
-    static final int VERSION = 3;
+    /** Versions 1 to 3 have the records of folder formats 2 to 4. */
+    static final int VERSION = 4;
 
     private static final int END = -1;
     private static final int BUFFER_BYTES = 1 << 16;
@@ -35,6 +35,14 @@ final class RecordFile<T> implements Closeable {
             }
         });
         out.writeInt(VERSION);
+    }
+
+    static int versionOf(Path file) throws IOException {
+        try (DataInputStream in = new DataInputStream(new GZIPInputStream(Files.newInputStream(file)))) {
+            return in.readInt();
+        } catch (ZipException | EOFException e) {
+            throw new IOException(file + " is damaged: " + e, e);
+        }
     }
 
     /** Gives the file's version. Damage may show only at the end, after some records were handed over. */

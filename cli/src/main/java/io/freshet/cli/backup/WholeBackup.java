@@ -30,7 +30,7 @@ final class WholeBackup {
         String unfinished = folder.root() + " holds no finished backup";
         require(Files.exists(folder.manifestFile()), unfinished);
         List<Manifest> only = new ArrayList<>();
-        version = RecordFile.read(folder.manifestFile(), Manifest.class, only::add);
+        version = folder.readManifest(only::add);
         manifest = only.getFirst();
         boolean hasChecksums = Files.exists(folder.root().resolve(Checksums.FILE_NAME));
         require(hasChecksums || version < FIRST_WITH_CHECKSUMS, unfinished + ": it lacks " + Checksums.FILE_NAME);

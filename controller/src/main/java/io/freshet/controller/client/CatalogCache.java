@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,10 +43,20 @@ final class CatalogCache {
 
     private record Waiter(long version, Consumer<Catalog> callback) {}
 
+    /** Each leads to the next, so a version is kept only while somebody holds an earlier one. */
+    private static final class Version {
+        final Catalog catalog;
+        volatile @Nullable Version next;
+
+        Version(Catalog catalog) {
+            this.catalog = catalog;
+        }
+    }
+
     private final Env env;
     private final Consumer<Catalog> listener;
     private final List<Waiter> waiters = new ArrayList<>();
-    private volatile Catalog current;
+    private volatile Version latest;
     private volatile boolean known;
     private volatile boolean confirmed;
     private boolean saving;
@@ -54,11 +66,24 @@ final class CatalogCache {
         this.listener = listener;
         Optional<Catalog> saved = load(env);
         this.known = saved.isPresent();
-        this.current = saved.orElseGet(() -> Catalog.empty(env.config().foundingSources()));
+        this.latest =
+                new Version(saved.orElseGet(() -> Catalog.empty(env.config().foundingSources())));
     }
 
     Catalog current() {
-        return current;
+        return latest.catalog;
+    }
+
+    /** What finds a version among this one and those to come. If a broken link has skipped it, an earlier one stands for it. */
+    LongFunction<Catalog> versionsFromNow() {
+        Version first = latest;
+        return wanted -> {
+            Version found = first;
+            for (Version next = first.next; next != null && next.catalog.version() <= wanted; next = next.next) {
+                found = next;
+            }
+            return found.catalog;
+        };
     }
 
     /** False while there is neither a saved copy nor word from the controller. */
@@ -73,7 +98,9 @@ final class CatalogCache {
 
     void replace(Catalog catalog) {
         known = true;
-        current = catalog;
+        Version next = new Version(catalog);
+        latest.next = next;
+        latest = next;
         confirmed = true;
         listener.accept(catalog);
         List<Waiter> waiting = List.copyOf(waiters);
@@ -84,8 +111,8 @@ final class CatalogCache {
 
     /** Calls back once the controller has sent this version or a later one. */
     void whenAt(long version, Consumer<Catalog> callback) {
-        if (confirmed && current.version() >= version) {
-            callback.accept(current);
+        if (confirmed && current().version() >= version) {
+            callback.accept(current());
         } else {
             waiters.add(new Waiter(version, callback));
         }
@@ -97,10 +124,10 @@ final class CatalogCache {
         }
         saving = true;
         env.schedule(SAVE_DELAY, () -> {
-            Catalog saved = current;
+            Catalog saved = current();
             env.offload(() -> save(saved), () -> {
                 saving = false;
-                if (current.version() != saved.version()) {
+                if (current().version() != saved.version()) {
                     saveSoon();
                 }
             });
@@ -155,10 +182,10 @@ final class CatalogCache {
         return Optional.empty();
     }
 
-    /** It differs between clusters, so that no write is ever planned for another cluster's table. */
+    /** It differs from that of earlier formats, and between clusters, so that no write is ever planned for another cluster's table. */
     private static long checksum(Env env, byte[] bytes) {
         CRC32C crc = new CRC32C();
-        crc.update(ScramVerifier.hmac(env.config().secret().getBytes(StandardCharsets.UTF_8), FILE));
+        crc.update(ScramVerifier.hmac(env.config().secret().getBytes(StandardCharsets.UTF_8), "entries"));
         crc.update(bytes);
         return crc.getValue();
     }

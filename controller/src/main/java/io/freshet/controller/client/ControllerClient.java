@@ -6,7 +6,6 @@ import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.load.ViewLoad;
-import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.controller.protocol.ControllerCalls.Request;
@@ -17,6 +16,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogEntry;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Membership;
@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -140,11 +141,26 @@ public final class ControllerClient {
 
     /** Gives such a moment, and after it the latest one of each source that it lacks. The catalog has all that they hold. */
     public CompletableFuture<List<Moment>> takeMoments() {
-        return call(new ControllerCalls.TakeMoment(), READ_TIMEOUT, (reply, result) -> {
-            ControllerCalls.FreshMoment fresh = (ControllerCalls.FreshMoment) reply;
+        return takeFresh().thenApply(fresh -> {
             List<Moment> moments = new ArrayList<>(List.of(fresh.moment()));
             moments.addAll(Objects.requireNonNullElse(fresh.absent(), List.of()));
-            cache.whenAt(fresh.catalogVersion(), _ -> result.complete(moments));
+            return moments;
+        });
+    }
+
+    /** A moment, and the catalog that says what names mean at it. */
+    public record NamedMoment(Moment moment, Catalog catalog) {}
+
+    /** Like {@link #takeMoment}. */
+    public CompletableFuture<NamedMoment> takeNamedMoment() {
+        LongFunction<Catalog> versions = cache.versionsFromNow();
+        return takeFresh().thenApply(fresh -> new NamedMoment(fresh.moment(), versions.apply(fresh.namedVersion())));
+    }
+
+    private CompletableFuture<ControllerCalls.FreshMoment> takeFresh() {
+        return call(new ControllerCalls.TakeMoment(), READ_TIMEOUT, (reply, result) -> {
+            ControllerCalls.FreshMoment fresh = (ControllerCalls.FreshMoment) reply;
+            cache.whenAt(fresh.catalogVersion(), _ -> result.complete(fresh));
         });
     }
 
@@ -301,11 +317,11 @@ public final class ControllerClient {
     }
 
     private final class Watcher implements LeaderLink.Listener<Watch.Event> {
-        private CatalogPieces.Assembly arriving = new CatalogPieces.Assembly();
+        private final List<CatalogEntry> arriving = new ArrayList<>();
 
         @Override
         public void onConnected(String leader) {
-            arriving = new CatalogPieces.Assembly();
+            arriving.clear();
             clock.leaderChanged();
             watch.send(new Watch.Start());
         }
@@ -314,12 +330,13 @@ public final class ControllerClient {
         public void onMessage(Watch.Event event) {
             switch (event) {
                 case Watch.Members members -> env.current().adopt(members.membership());
-                case Watch.Definitions definitions -> arriving.add(definitions.piece());
-                case Watch.RestOfCatalog(Catalog.Snapshot rest) -> {
-                    adopt(arriving.finish(rest));
-                    arriving = new CatalogPieces.Assembly();
+                case Watch.Definitions definitions ->
+                    arriving.addAll(definitions.piece().decode());
+                case Watch.RestOfCatalog(long version) -> {
+                    adopt(Catalog.of(new Catalog.Snapshot(version, arriving)));
+                    arriving.clear();
                 }
-                case Watch.CatalogChanged changed -> adopt(cache.current().apply(changed.changes()));
+                case Watch.CatalogChanged changed -> adopt(changed.delta().applyTo(cache.current()));
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();

@@ -85,8 +85,9 @@ public final class ControllerCalls {
      *
      * @param catalogVersion the catalog that tells which definitions of the views count at it
      * @param absent for each source that it lacks, the latest moment that has it
+     * @param namedVersion the catalog from just before it was taken. It holds the first rows of every table in that one.
      */
     @Tag(7)
     public record FreshMoment(
-            Moment moment, long catalogVersion, @Nullable List<Moment> absent) implements Reply {}
+            Moment moment, long catalogVersion, @Nullable List<Moment> absent, long namedVersion) implements Reply {}
 }

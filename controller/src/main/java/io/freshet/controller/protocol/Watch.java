@@ -2,8 +2,7 @@ package io.freshet.controller.protocol;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogDelta;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The stream that keeps a gateway's picture of the cluster up to date. */
 public final class Watch {
     public static final Protocol<Request, Event> PROTOCOL =
-            Protocol.of("controller/watch", 4, Request.class, Event.class);
+            Protocol.of("controller/watch", 5, Request.class, Event.class);
 
     /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
     public static final String OVERRUN = "its workers, which can't keep up with the writes";
@@ -40,11 +39,11 @@ public final class Watch {
 
     /** Completes the catalog that the {@link Definitions} began. */
     @Tag(1)
-    public record RestOfCatalog(Catalog.Snapshot rest) implements Event {}
+    public record RestOfCatalog(long version) implements Event {}
 
-    /** The changes that make the catalog's next version. */
+    /** What makes the catalog's next version. */
     @Tag(2)
-    public record CatalogChanged(List<CatalogChange> changes) implements Event {}
+    public record CatalogChanged(CatalogDelta delta) implements Event {}
 
     /** Gateways get each membership at first hand, since a view that has moved stalls until they know. */
     @Tag(3)

@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.gateway.cluster.ViewRenewal;
+import io.freshet.gateway.statement.Statements;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
@@ -183,6 +185,22 @@ class ReplacementsSimulationTest {
         succeed(two, drop + "; " + create);
 
         assertThat(one.run("ROLLBACK TO s; COMMIT").state()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE a.item ADD tax int DEFAULT 1", DOUBLE_ITEMS})
+    void aCascadeDoesNotConflictWithPlanningAViewAgain(String cause) {
+        Clients gateway = sim.node("gateway-1").instance(Clients.class);
+        ViewRenewal.start(gateway.env, gateway.controller(), () -> Statements.newId(sim.random()));
+        succeed(one, "CREATE MATERIALIZED VIEW wide AS SELECT to_jsonb(i), sum FROM a.item i, total, other");
+        long before = gateway.controller().catalog().view("wide").orElseThrow().id();
+        succeed(one, "BEGIN; DROP MATERIALIZED VIEW other CASCADE");
+        succeed(two, cause);
+        sim.runUntil(
+                () -> gateway.controller().catalog().view("wide").orElseThrow().id() != before);
+
+        succeed(one, "COMMIT");
+        assertThat(two.run("TABLE wide").state()).isEqualTo("42P01");
     }
 
     @Test

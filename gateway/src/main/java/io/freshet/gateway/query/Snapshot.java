@@ -43,25 +43,19 @@ public final class Snapshot implements AutoCloseable {
     /**
      * A moment that has been taken.
      *
-     * @param before a catalog from before that
-     * @param after the catalog when the moment arrived, which has every view that was made before it
+     * @param named the catalog that counts at it
      */
-    record Pinned(Moment moment, Pin pin, Catalog before, Catalog after) {
+    record Pinned(Moment moment, Pin pin, Catalog named) {
         /**
          * A view that was made since has a version at the moment's frontier if its sources have been quiet. Its name may have
          * meant another view, or it may read definitions that don't count at the moment. This goes by definition, since a
          * migration makes a view again under the same relation, and with no switch.
          */
         void requireExisted(ViewDef view, Catalog current) {
-            if (after.view(view.id()).isEmpty()) {
+            if (named.view(view.id()).isEmpty()) {
                 throw current.view(view.id()).isEmpty()
                         ? new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + view.name() + "\" was dropped")
                         : madeLater(view);
-            }
-            if (before.view(view.id()).isEmpty()
-                    && current.withDependencies(List.of(view)).stream()
-                            .anyMatch(input -> input.id() != view.id() && input.switchSeq() >= moment.seq())) {
-                throw madeLater(view);
             }
         }
 
@@ -78,7 +72,7 @@ public final class Snapshot implements AutoCloseable {
             if (now == null) {
                 return;
             }
-            TableDef then = before.table(now.source(), now.name()).orElse(null);
+            TableDef then = named.table(now.source(), now.name()).orElse(null);
             if (then == null || then.id() != now.id() || hasTakenNames(now, input.columns(), then)) {
                 throw new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
@@ -190,9 +184,8 @@ public final class Snapshot implements AutoCloseable {
     }
 
     private CompletableFuture<Pinned> takeNow(Job job) {
-        Catalog before = cluster.catalog();
-        return job.await(cluster.controller().takeMoment()).thenApply(moment -> {
-            Pinned taken = new Pinned(moment, cluster.mirror().pin(moment), before, cluster.catalog());
+        return job.await(cluster.controller().takeNamedMoment()).thenApply(named -> {
+            Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog());
             pinned = taken;
             return taken;
         });

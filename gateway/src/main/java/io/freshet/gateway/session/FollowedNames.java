@@ -121,7 +121,8 @@ final class FollowedNames {
                         new Revocation(table.source(), table.name(), set.privileges(), fresh.tickMicros()))));
             }
         }
-        return new Bound.Define(define.tag(), changes, notices, define.namedTables(), define.namedEnums());
+        return new Bound.Define(
+                define.tag(), changes, notices, define.namedTables(), define.namedEnums(), define.premises());
     }
 
     /** A source that is behind is waited for only if the session asks for that, or its primary doesn't vouch for the names. */

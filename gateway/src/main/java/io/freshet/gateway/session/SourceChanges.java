@@ -5,9 +5,9 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.transaction.Definitions;
-import io.freshet.gateway.transaction.LostRaces;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.PostgresSources;
 import io.freshet.sql.ast.SourceStatement;
@@ -15,6 +15,7 @@ import io.freshet.sql.bound.Bound;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs CREATE, ALTER and DROP SOURCE. They reach other servers, so each is a transaction of its own. */
 final class SourceChanges {
@@ -39,10 +40,10 @@ final class SourceChanges {
             case SourceStatement.Create(boolean _, SourceStatement.Servers urls, String publication) ->
                 job.offload(() -> servers.create(
                                 bound.id(), statement.name(), urls.primary(), urls.standbys(), publication))
-                        .thenCompose(outcome -> commit(job, outcome));
+                        .thenCompose(outcome -> commit(job, bound, outcome));
             case SourceStatement.Move(SourceStatement.Servers urls) ->
                 job.offload(() -> servers.move(source.get(), urls.primary(), urls.standbys()))
-                        .thenCompose(outcome -> commit(job, outcome))
+                        .thenCompose(outcome -> commit(job, bound, outcome))
                         .thenCompose(after -> tidy(
                                 job,
                                 () -> after.followed(statement.name())
@@ -51,8 +52,11 @@ final class SourceChanges {
             case SourceStatement.Resync _ ->
                 commit(
                         job,
+                        bound,
                         new PostgresSources.Outcome(
-                                source.get().changesTo(source.get().resynced()), List.of()));
+                                List.of(new CatalogChange.AlterSource(
+                                        source.get().resynced())),
+                                List.of()));
             case SourceStatement.SetHold(boolean installed, String owner) ->
                 // It can't be called back, so a cancel must not be answered while it may yet take effect.
                 job.offloadToTheEnd(() -> {
@@ -69,15 +73,15 @@ final class SourceChanges {
         return done.thenApply(_ -> new Result.Tag(statement.tag()));
     }
 
-    private CompletableFuture<Catalog> commit(Job job, PostgresSources.Outcome outcome) {
+    private CompletableFuture<Catalog> commit(Job job, Bound.ManageSource bound, PostgresSources.Outcome outcome) {
         outcome.notices().forEach(session::notice);
-        LostRaces races = session.transactions.current().races();
+        List<CatalogChange> changes = Stream.concat(bound.changes().stream(), outcome.changes().stream())
+                .toList();
         return session.presence
                 .pass(
                         job,
-                        () -> Definitions.changeCatalog(session.cluster, job, outcome.changes(), null)
+                        () -> Definitions.changeCatalog(session.cluster, job, changes, null)
                                 .thenApply(_ -> Done.DONE))
-                .exceptionallyCompose(refusal -> CompletableFuture.failedFuture(races.explain(refusal)))
                 .thenApply(_ -> {
                     job.markCommitted();
                     return session.cluster.catalog();

@@ -69,12 +69,7 @@ final class StatementRunner {
             return session.transactions.withoutConflict(
                     job,
                     () -> job.await(session.cluster.controller().refreshCatalog())
-                            .thenCompose(_ -> {
-                                if (statement.adaptsToTheCatalog()) {
-                                    session.transactions.current().races().noteAdaptingStatement();
-                                }
-                                return run.get();
-                            }));
+                            .thenCompose(_ -> run.get()));
         }
         return session.transactions
                 .makeRoom(job)
@@ -165,7 +160,7 @@ final class StatementRunner {
                 new ZoneNotice(session, job, text)
                         .giveFor(define)
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
-                        .thenApply(checked -> writes.define(checked, planned.catalog()));
+                        .thenApply(checked -> writes.define(checked));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);

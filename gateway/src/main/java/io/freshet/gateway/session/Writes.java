@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.Dataflow;
@@ -18,7 +17,6 @@ import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
@@ -120,8 +118,7 @@ final class Writes {
         });
     }
 
-    /** @param bound the catalog that it was planned with, which may have changed meanwhile */
-    Result define(Bound.Define define, Catalog bound) {
+    Result define(Bound.Define define) {
         Transaction transaction = session.transactions.current();
         transaction.checkWritable(define.tag());
         session.rerun.noteWrite();
@@ -133,13 +130,7 @@ final class Writes {
                 Dataflow.check(replace.view());
             }
         }
-        try {
-            transaction.define(define.changes()).forEach(session::notice);
-        } catch (SqlException e) {
-            throw transaction.catalog().version() == bound.version()
-                    ? e
-                    : transaction.races().explain(e);
-        }
+        transaction.define(define.guarded()).forEach(session::notice);
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
     }

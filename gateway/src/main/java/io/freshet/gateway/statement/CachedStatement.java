@@ -3,7 +3,6 @@ package io.freshet.gateway.statement;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
-import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.ast.Statement;
 import java.lang.ref.SoftReference;
 import java.util.Set;
@@ -89,23 +88,6 @@ public final class CachedStatement {
         return switch (syntax()) {
             case Command.Prepare _, Command.Execute _, Command.Deallocate _, Command.Close _, Command.Discard _ -> true;
             default -> !(syntax() instanceof Command);
-        };
-    }
-
-    /** Whether it is DDL that looks at what there is, and so may succeed when it is run again after losing a race. */
-    public boolean adaptsToTheCatalog() {
-        return switch (syntax()) {
-            case Statement.CreateTable create -> create.ifNotExists();
-            case Statement.CreateView create -> create.ifNotExists() || create.orReplace();
-            case Statement.CreateIndex create -> create.ifNotExists() || create.name() == null;
-            case Statement.Drop drop -> drop.cascade();
-            case Statement.AlterTable alter ->
-                alter.ifExists()
-                        || alter.alterations().stream()
-                                .anyMatch(each -> each instanceof Statement.DropColumn drop && drop.cascade());
-            case SourceStatement(String _, SourceStatement.Create create) -> create.ifNotExists();
-            case SourceStatement(String _, SourceStatement.Drop drop) -> drop.cascade();
-            default -> false;
         };
     }
 

@@ -121,7 +121,7 @@ final class CatalogFunctions {
         List<String> parts = Identifiers.parse(name);
         return Relation.withIndexes(caller).stream()
                 .filter(relation -> parts.equals(List.of(relation.schema(), relation.name()))
-                        || (relation.schema().equals(Catalog.VIEW_SCHEMA) && parts.equals(List.of(relation.name()))))
+                        || (relation.schema().equals(Catalog.PUBLIC) && parts.equals(List.of(relation.name()))))
                 .findFirst();
     }
 }

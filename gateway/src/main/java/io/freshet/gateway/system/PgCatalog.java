@@ -74,7 +74,7 @@ final class PgCatalog {
 
     static List<String> schemas(Caller caller) {
         return Stream.concat(
-                        Stream.of("pg_catalog", "information_schema", Catalog.VIEW_SCHEMA),
+                        Stream.of("pg_catalog", "information_schema", Catalog.PUBLIC),
                         caller.user().sources(caller.catalog()).stream())
                 .toList();
     }

@@ -113,7 +113,7 @@ record Relation(
             all.add(new Relation(
                     oid,
                     VIEW,
-                    Catalog.VIEW_SCHEMA,
+                    Catalog.PUBLIC,
                     view.name(),
                     columns,
                     view.sql(),
@@ -168,6 +168,6 @@ record Relation(
 
     /** The name as a statement would write it. */
     String qualifiedName() {
-        return (schema.equals(Catalog.VIEW_SCHEMA) ? "" : Identifiers.quote(schema) + ".") + Identifiers.quote(name);
+        return (schema.equals(Catalog.PUBLIC) ? "" : Identifiers.quote(schema) + ".") + Identifiers.quote(name);
     }
 }

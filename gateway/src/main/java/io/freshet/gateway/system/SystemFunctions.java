@@ -55,14 +55,13 @@ public final class SystemFunctions {
         }
         define("current_database", List.of(), NAME, (_, _) -> Caller.DATABASE);
         define("current_catalog", List.of(), NAME, (_, _) -> Caller.DATABASE);
-        define("current_schema", List.of(), NAME, (_, _) -> Catalog.VIEW_SCHEMA);
+        define("current_schema", List.of(), NAME, (_, _) -> Catalog.PUBLIC);
         define(
                 "current_schemas",
                 List.of(BOOLEAN),
                 NAME.array(),
-                (_, arguments) -> isTrue(arguments.get(0))
-                        ? List.of("pg_catalog", Catalog.VIEW_SCHEMA)
-                        : List.of(Catalog.VIEW_SCHEMA));
+                (_, arguments) ->
+                        isTrue(arguments.get(0)) ? List.of("pg_catalog", Catalog.PUBLIC) : List.of(Catalog.PUBLIC));
         // A transaction that this request began has its time from a moment later.
         define(
                 "statement_timestamp",

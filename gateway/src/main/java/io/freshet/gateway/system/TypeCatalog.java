@@ -55,7 +55,7 @@ final class TypeCatalog {
                 .column(
                         "typnamespace",
                         SqlType.OID,
-                        type -> PgCatalog.schemaOid(Types.isUsers(type) ? Catalog.VIEW_SCHEMA : "pg_catalog"))
+                        type -> PgCatalog.schemaOid(Types.isUsers(type) ? Catalog.PUBLIC : "pg_catalog"))
                 .fixed(SqlType.OID, 0, "typrelid", "typbasetype")
                 .column("typcollation", SqlType.OID, TypeCatalog::collationOid)
                 .column(

@@ -12,6 +12,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -32,7 +33,7 @@ public final class Definitions {
     private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
     private final Cluster cluster;
-    private final LostRaces races;
+
     private final Consumer<SqlError> warnings;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final AlteredTables altered;
@@ -52,10 +53,10 @@ public final class Definitions {
     /** Whether a statement has been bound while {@link #visible} had other transactions' pending definitions. */
     private boolean hasBorrowed;
 
-    Definitions(Cluster cluster, LostRaces races, Consumer<SqlError> warnings) {
+    Definitions(Cluster cluster, Consumer<SqlError> warnings) {
         this.warnings = warnings;
         this.cluster = cluster;
-        this.races = races;
+
         this.altered = new AlteredTables(cluster);
         this.base = cluster.catalog();
         this.overlaid = base;
@@ -66,11 +67,7 @@ public final class Definitions {
     Catalog catalog() {
         Catalog latest = cluster.catalog();
         if (latest.version() != base.version()) {
-            try {
-                overlaid = latest.apply(tentatively(changes));
-            } catch (SqlException e) {
-                throw races.explain(e);
-            }
+            overlaid = latest.apply(tentatively(changes));
             visible = replaced.preview(overlaid);
             base = latest;
         }
@@ -91,12 +88,17 @@ public final class Definitions {
         hasBorrowed |= visible.borrows();
         Catalog before = catalog();
         hasBorrowed |= before.borrows();
-        List<CatalogChange> more =
-                statement.stream().filter(change -> !change.isGuard()).toList();
+        List<CatalogChange> more = statement.stream()
+                .filter(change -> !(change instanceof Premise))
+                .toList();
         more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
-        // They go before any remaking, which gives views other ids. The commit checks them, if no later catalog does
-        // first.
-        statement.stream().filter(CatalogChange::isGuard).forEach(changes::add);
+        // They go before any remaking, which gives views other ids.
+        for (CatalogChange change : statement) {
+            if (change instanceof Premise premise) {
+                premise.require(overlaid);
+                changes.add(premise);
+            }
+        }
         SqlError refusal = refusalByOldDefinitions(more);
         boolean isDependedOn = refusal != null && refusal.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
         if (more.size() == 1
@@ -113,7 +115,8 @@ public final class Definitions {
         if (!remaking.isEmpty()) {
             remake(remaking);
         }
-        apply(more);
+        apply(Stream.concat(statement.stream().filter(Premise.KnowsDependents.class::isInstance), more.stream())
+                .toList());
         return remaking.stream()
                 .flatMap(change -> change instanceof CatalogChange.CreateView(ViewDef view)
                         ? Stream.of("materialized view " + view.name()
@@ -249,13 +252,14 @@ public final class Definitions {
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : altered.discard(job, filled))
-                        .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(races.explain(failure))))
+                        .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> altered.announce(job, changed, filled))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(
                         job,
                         changes.stream()
-                                .allMatch(change -> change.isGuard() || change instanceof CatalogChange.ReplaceView)));
+                                .allMatch(change ->
+                                        change instanceof Premise || change instanceof CatalogChange.ReplaceView)));
     }
 
     /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */

@@ -11,6 +11,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Timer;
@@ -86,7 +87,7 @@ final class ReplacedViews {
         List<ViewDef> present = catalog.views().stream()
                 .filter(view -> relations.contains(view.relation()))
                 .toList();
-        present.forEach(view -> changes.add(new CatalogChange.RequireDefinition(view.id(), view.name())));
+        present.forEach(view -> changes.add(new Premise.HasDefinition(view)));
         // Stating the present definition gives a request up, so that what it reads can be dropped.
         present.stream()
                 .filter(view -> requests.containsKey(view.relation()))
@@ -168,9 +169,8 @@ final class ReplacedViews {
             return Futures.done();
         }
         ViewDef present = catalog.viewOfRelation(request.relation()).orElseThrow();
-        List<CatalogChange> restating = List.of(
-                new CatalogChange.RequireDefinition(present.id(), present.name()),
-                new CatalogChange.ReplaceView(withNewId(present)));
+        List<CatalogChange> restating =
+                List.of(new Premise.HasDefinition(present), new CatalogChange.ReplaceView(withNewId(present)));
         // The controller's answer waits for a fresh moment, so the catalog may tell sooner.
         return CompletableFuture.anyOf(Definitions.changeCatalog(cluster, job, restating, null), awaitEndings(job))
                 .thenApply(_ -> Done.DONE);

@@ -77,7 +77,6 @@ public final class Transaction implements ReadScope {
     private final List<List<CatalogChange>> defined = new ArrayList<>(0);
 
     final Savepoints savepoints = new Savepoints();
-    private final LostRaces races = new LostRaces();
 
     Transaction(Cluster cluster, User user, Settings settings, Output output, ContestedReads contested) {
         this.cluster = cluster;
@@ -167,10 +166,6 @@ public final class Transaction implements ReadScope {
         return pipelined;
     }
 
-    public LostRaces races() {
-        return races;
-    }
-
     /** Counts a statement, which is {@code last} if the end of the query or a Sync is known to follow it. */
     public void startStatement(boolean last) {
         if (statements++ > 0) {
@@ -240,7 +235,7 @@ public final class Transaction implements ReadScope {
             throw mixed();
         }
         if (definitions == null) {
-            definitions = new Definitions(cluster, races, this::warn);
+            definitions = new Definitions(cluster, this::warn);
         }
         // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);

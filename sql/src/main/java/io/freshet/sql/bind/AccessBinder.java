@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
@@ -116,7 +117,7 @@ final class AccessBinder {
     }
 
     private Stream<Long> relationsIn(String schema) {
-        if (schema.equals(Catalog.VIEW_SCHEMA)) {
+        if (schema.equals(Catalog.PUBLIC)) {
             return catalog.views().stream().map(ViewDef::relation);
         }
         if (!catalog.sources().contains(schema)) {
@@ -128,10 +129,12 @@ final class AccessBinder {
     }
 
     private long role(String name) {
-        return catalog.roles()
+        long id = catalog.roles()
                 .find(name)
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"))
                 .id();
+        context.premises.add(new Premise.RoleMeans(name, id));
+        return id;
     }
 
     private long newId() {

@@ -6,6 +6,7 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
@@ -42,6 +43,7 @@ final class AlterationBinder {
         }
         context.storeIn("a default");
         TableDef before = relations.table(name);
+        context.readDefinition(context.catalog().relationOf(before), "table " + before.qualifiedName());
         TableDef table = before;
         // As in PostgreSQL, columns are dropped before any is added.
         for (Statement.Alteration alteration : alter.alterations()) {
@@ -53,13 +55,7 @@ final class AlterationBinder {
         List<CatalogChange> changes = definitions.dropViews(droppedViews, true, notices);
         return definitions.define(
                 TAG,
-                table.equals(before)
-                        ? changes
-                        : Lists.concat(
-                                changes,
-                                List.of(
-                                        new CatalogChange.RequireRevision(before.id(), before.revision()),
-                                        new CatalogChange.AlterTable(table))),
+                table.equals(before) ? changes : Lists.concat(changes, List.of(new CatalogChange.AlterTable(table))),
                 notices);
     }
 
@@ -93,9 +89,10 @@ final class AlterationBinder {
             throw SqlException.unsupported("dropping a column of the primary key");
         }
         if (drop.cascade()) {
+            context.premises.add(new Premise.KnowsDependents());
             for (ViewDef reader : context.catalog().readersOf(table, place)) {
                 if (droppedViews.add(reader.id())) {
-                    notices.add(DefinitionBinder.cascadesTo(reader));
+                    notices.add(definitions.cascadesTo(reader));
                 }
             }
         }

@@ -7,6 +7,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
@@ -15,6 +16,7 @@ import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Subqueries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +58,9 @@ final class Context {
 
     /** The tables that have been looked up by name, by their ids. */
     final Map<Long, TableDef> namedTables = new LinkedHashMap<>();
+
+    /** What the statement has read in the catalog. */
+    final Set<Premise> premises = new LinkedHashSet<>();
 
     /** One for each SELECT with an ORDER BY or a set-returning result. */
     final IdentityHashMap<Query.Body, LastSort> lastSorts = new IdentityHashMap<>();
@@ -200,8 +206,23 @@ final class Context {
         return settled;
     }
 
+    /** Notes that the statement depends on an object's definition, and not only on its name. */
+    void readDefinition(long object, String description) {
+        premises.add(Premise.AtVersion.of(object, description, catalog()));
+    }
+
+    List<CatalogChange> afterPremises(List<CatalogChange> changes) {
+        return Lists.<CatalogChange>concat(List.copyOf(premises), changes);
+    }
+
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
-        return new Bound.Define(tag, changes, notices, List.copyOf(namedTables.values()), databases.namedEnums());
+        return new Bound.Define(
+                tag,
+                changes,
+                notices,
+                List.copyOf(namedTables.values()),
+                databases.namedEnums(),
+                List.copyOf(premises));
     }
 
     Prepared prepared(Bound statement, Computed afterFirstRow) {

@@ -13,6 +13,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Binds CREATE and DROP to changes of the catalog. */
 final class DefinitionBinder {
@@ -123,9 +123,18 @@ final class DefinitionBinder {
         if (view.relation() == view.id()) {
             return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
         }
-        List<ViewDef> replacements =
-                Lists.concat(List.of(view), Replanner.readersOfWholeRows(catalog, view, context.environment.newIds()));
-        return define(tag, Lists.map(replacements, CatalogChange.ReplaceView::new), Set.of(view.relation()), List.of());
+        List<ViewDef> readers = Replanner.readersOfWholeRows(catalog, view, context.environment.newIds());
+        return define(
+                tag,
+                Lists.concat(List.of(new CatalogChange.ReplaceView(view)), Lists.map(readers, this::replanning)),
+                List.of());
+    }
+
+    /** The change that gives a view a plan which was made from its present one. */
+    CatalogChange replanning(ViewDef planned) {
+        context.premises.add(new Premise.HasDefinition(
+                catalog.beforeSwitch(catalog.viewOfRelation(planned.relation()).orElseThrow())));
+        return new CatalogChange.ReplaceView(planned);
     }
 
     ViewDef view(Statement.CreateView create) {
@@ -169,7 +178,7 @@ final class DefinitionBinder {
 
     /** Each source is a schema already, and there are no others. */
     Bound createSchema(Statement.CreateSchema create) {
-        if (!catalog.sources().contains(create.name()) && !create.name().equals(Catalog.VIEW_SCHEMA)) {
+        if (!catalog.sources().contains(create.name()) && !create.name().equals(Catalog.PUBLIC)) {
             throw SqlException.unsupported("CREATE SCHEMA (each source is a schema)");
         }
         String message = "schema \"" + create.name() + "\" already exists";
@@ -183,6 +192,9 @@ final class DefinitionBinder {
         String kind = drop.views() ? "materialized view" : "table";
         List<String> notices = new ArrayList<>();
         Set<Long> dropped = new LinkedHashSet<>();
+        if (drop.cascade()) {
+            context.premises.add(new Premise.KnowsDependents());
+        }
         for (Name name : drop.names()) {
             if (drop.ifExists()
                     && relations.findView(name).isEmpty()
@@ -202,7 +214,6 @@ final class DefinitionBinder {
         return define(
                 "DROP " + kind.toUpperCase(Locale.ROOT),
                 Lists.concat(dropViews(dropped, drop.cascade(), notices), changes),
-                dropped.stream().map(catalog::relationOf).collect(Collectors.toSet()),
                 notices);
     }
 
@@ -247,21 +258,19 @@ final class DefinitionBinder {
         return changes;
     }
 
-    static String cascadesTo(ViewDef view) {
+    /** Notes that a view is dropped for what its query reads, and gives the notice. */
+    String cascadesTo(ViewDef view) {
+        context.readDefinition(view.relation(), "materialized view " + view.name());
         return "drop cascades to materialized view " + view.name();
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
-        return define(tag, changes, Set.of(), notices);
-    }
-
-    private Bound define(String tag, List<CatalogChange> changes, Set<Long> namedRelations, List<String> notices) {
         catalog.apply(changes);
-        return context.define(tag, Preconditions.before(changes, namedRelations, catalog), notices);
+        return context.define(tag, changes, notices);
     }
 
     static Bound skip(String tag, String reason) {
-        return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"), List.of(), List.of());
+        return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"), List.of(), List.of(), List.of());
     }
 
     long newId() {

@@ -62,7 +62,8 @@ final class IndexBinder {
         List<CatalogChange> changes = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         for (Name name : drop.names()) {
-            Optional<IndexDef> index = catalog.index(name.name()).filter(_ -> Relations.isInViewSchema(name));
+            Optional<IndexDef> index =
+                    catalog.index(name.name()).filter(_ -> Relations.isInViewSchema(name) && relations.lookUp(name));
             String absent = "index \"" + name.name() + "\" does not exist";
             if (index.isPresent()) {
                 changes.add(new CatalogChange.DropIndex(index.get().id()));
@@ -104,6 +105,6 @@ final class IndexBinder {
     }
 
     private boolean isTaken(String name) {
-        return catalog.index(name).isPresent() || catalog.view(name).isPresent();
+        return relations.lookUp(new Name(null, name));
     }
 }

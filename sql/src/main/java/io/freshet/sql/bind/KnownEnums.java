@@ -103,7 +103,7 @@ final class KnownEnums {
     /** The column's own, since another table or source may still have the enum that it had. */
     private Optional<SqlType> presentType(
             Reference reference, Reference.Column column, UnaryOperator<ViewDef> replanned) {
-        if (reference.schema().equals(Catalog.VIEW_SCHEMA)) {
+        if (reference.schema().equals(Catalog.PUBLIC)) {
             return References.viewOf(reference, catalog).map(replanned).stream()
                     .flatMap(input -> input.columns().stream())
                     .filter(own -> own.name().equals(column.name()))

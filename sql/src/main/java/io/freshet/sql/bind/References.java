@@ -80,13 +80,13 @@ final class References {
     }
 
     Optional<Input> scan(Name name, boolean only) {
-        String schema = Objects.requireNonNullElse(name.schema(), Catalog.VIEW_SCHEMA);
+        String schema = Objects.requireNonNullElse(name.schema(), Catalog.PUBLIC);
         return IntStream.range(0, references.size())
                 .filter(i -> references.get(i).schema().equals(schema)
                         && references.get(i).name().equals(name.name()))
                 .boxed()
                 .findFirst()
-                .map(i -> schema.equals(Catalog.VIEW_SCHEMA) ? view(references.get(i)) : table(i, only));
+                .map(i -> schema.equals(Catalog.PUBLIC) ? view(references.get(i)) : table(i, only));
     }
 
     /** Where several tables had one identity, a name means the one that the plan reads under it, or else whichever has it. */
@@ -175,7 +175,7 @@ final class References {
         for (Reference.Column column : written.columns()) {
             int field = fields.get(known.size());
             String name = "column " + column.name() + " of " + written.schema() + "." + written.name();
-            if (field < 0 && column.needed() && written.schema().equals(Catalog.VIEW_SCHEMA)) {
+            if (field < 0 && column.needed() && written.schema().equals(Catalog.PUBLIC)) {
                 throw gone(SqlState.UNDEFINED_COLUMN, name);
             }
             known.add(new Field(
@@ -214,9 +214,7 @@ final class References {
         Expr failing =
                 Resolver.raise(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, name + " has been dropped", column.type());
         absent.put(failing, name);
-        return written.schema().equals(Catalog.VIEW_SCHEMA) && !isTrial
-                ? Exprs.nullOf(column.type())
-                : rows.column(failing);
+        return written.schema().equals(Catalog.PUBLIC) && !isTrial ? Exprs.nullOf(column.type()) : rows.column(failing);
     }
 
     /** The query's labels are those of the first version that it saw of the column's present enum. */

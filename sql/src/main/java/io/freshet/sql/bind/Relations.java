@@ -9,6 +9,8 @@ import io.freshet.expr.PostgresCatalog;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Premise;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
@@ -54,7 +56,7 @@ final class Relations {
     }
 
     Input scan(ViewDef view) {
-        return readFrom(view.sources(), input(Catalog.VIEW_SCHEMA, view.name(), view.scan(), view.columns()));
+        return readFrom(view.sources(), input(Catalog.PUBLIC, view.name(), view.scan(), view.columns()));
     }
 
     Input scan(TableDef table) {
@@ -103,14 +105,24 @@ final class Relations {
         return new Input(rel, Namespace.of(new Namespace.Range(schema, name, fields, List.of())));
     }
 
+    /** Whether a table, view or index has the name. PostgreSQL's names are no premises, since definitions follow its tables through renamings. */
+    boolean lookUp(Name name) {
+        QualifiedName full = new QualifiedName(Objects.requireNonNullElse(name.schema(), Catalog.PUBLIC), name.name());
+        Long found = catalog.relationNamed(full).orElse(null);
+        if (catalog.followed(full.schema()).isEmpty()) {
+            context.premises.add(new Premise.NameMeans(full, found));
+        }
+        return found != null;
+    }
+
     Optional<ViewDef> findView(Name name) {
-        return isInViewSchema(name)
+        return lookUp(name) && isInViewSchema(name)
                 ? catalog.view(name.name()).map(view -> permitted(view, view.id(), "materialized view " + view.name()))
                 : Optional.empty();
     }
 
     Optional<TableDef> findTable(Name name) {
-        Optional<TableDef> found = name.schema() == null
+        Optional<TableDef> found = name.schema() == null || !lookUp(name)
                 ? Optional.empty()
                 : catalog.table(name.schema(), name.name())
                         .map(table -> permitted(table, table.id(), "table " + table.name()));
@@ -128,7 +140,7 @@ final class Relations {
     }
 
     static boolean isInViewSchema(Name name) {
-        return name.schema() == null || name.schema().equals(Catalog.VIEW_SCHEMA);
+        return name.schema() == null || name.schema().equals(Catalog.PUBLIC);
     }
 
     /** The places of the named columns, or with no names of all the table's. */

@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -15,7 +16,6 @@ import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Checks a statement about a source against the catalog. What it needs of the servers is the gateway's to ask. */
@@ -45,6 +45,7 @@ final class SourceBinder {
             }
             throw new SqlException(SqlState.UNDEFINED_OBJECT, missing);
         }
+        context.readDefinition(source.id(), "source " + name);
         if (statement.action() instanceof SourceStatement.Reattach) {
             return reattach(statement);
         }
@@ -54,7 +55,10 @@ final class SourceBinder {
             List<ViewDef> readers = catalog.views().stream()
                     .filter(view -> drop.cascade() && view.sources().contains(name))
                     .toList();
-            readers.forEach(view -> notices.add(DefinitionBinder.cascadesTo(view)));
+            if (drop.cascade()) {
+                context.premises.add(new Premise.KnowsDependents());
+            }
+            readers.forEach(view -> notices.add(new DefinitionBinder(context).cascadesTo(view)));
             changes.addAll(new DefinitionBinder(context)
                     .giveUpReplacements(
                             view -> drop.cascade() && view.sources().contains(name),
@@ -64,8 +68,7 @@ final class SourceBinder {
             changes.add(new CatalogChange.DropSource(source.id()));
             catalog.apply(changes);
         }
-        return new Bound.ManageSource(
-                statement, source.id(), Preconditions.before(changes, Set.of(), catalog), notices);
+        return new Bound.ManageSource(statement, source.id(), context.afterPremises(changes), notices);
     }
 
     /** Gives the source's tables the views and grants of the earlier ones whose names they have. */
@@ -73,7 +76,7 @@ final class SourceBinder {
         List<CatalogChange> changes = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         for (ViewDef view : Replanner.reattach(catalog, statement.name(), context.environment.newIds())) {
-            changes.add(new CatalogChange.ReplaceView(view));
+            changes.add(new DefinitionBinder(context).replanning(view));
             notices.add(
                     Objects.requireNonNullElse(view.failure(), "materialized view " + view.name() + " is reattached"));
         }
@@ -105,6 +108,10 @@ final class SourceBinder {
             return DefinitionBinder.skip(statement.tag(), "source \"" + statement.name() + "\" already exists");
         }
         catalog.requireNoSource(statement.name());
-        return new Bound.ManageSource(statement, context.environment.newIds().getAsLong(), List.of(), List.of());
+        if (ifNotExists) {
+            context.premises.add(new Premise.SchemaMeans(statement.name(), null));
+        }
+        return new Bound.ManageSource(
+                statement, context.environment.newIds().getAsLong(), context.afterPremises(List.of()), List.of());
     }
 }

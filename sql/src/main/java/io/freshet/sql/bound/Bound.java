@@ -6,6 +6,7 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Premise;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -14,6 +15,7 @@ import io.freshet.sql.ast.CopyOption;
 import io.freshet.sql.ast.SourceStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is ready to run. */
@@ -88,20 +90,29 @@ public sealed interface Bound {
      * @param notices messages for the client
      * @param namedTables those that its text names, unlike a parent's children and all the tables in a schema
      * @param namedEnums those that its casts name
+     * @param premises what it has read in the catalog
      */
     record Define(
             String tag,
             List<CatalogChange> changes,
             List<String> notices,
             List<TableDef> namedTables,
-            List<TypeDetail.Enumeration> namedEnums)
-            implements Bound {}
+            List<TypeDetail.Enumeration> namedEnums,
+            List<Premise> premises)
+            implements Bound {
+        /** What its transaction commits. */
+        public List<CatalogChange> guarded() {
+            return changes.isEmpty()
+                    ? changes
+                    : Stream.concat(premises.stream(), changes.stream()).toList();
+        }
+    }
 
     /**
      * A statement about a PostgreSQL source.
      *
      * @param id the source's, or a new one for CREATE
-     * @param changes those of a DROP; the others' depend on what the servers say
+     * @param changes its premises, and the changes of a DROP. The others' depend on what the servers say
      */
     record ManageSource(SourceStatement statement, long id, List<CatalogChange> changes, List<String> notices)
             implements Bound {}

@@ -1,0 +1,115 @@
+package io.freshet.plan;
+
+import io.freshet.core.codec.Tag;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a statement has read in the catalog. It goes before the statement's changes, which commit only if it still holds. */
+public sealed interface Premise extends CatalogChange
+        permits Premise.NameMeans,
+                Premise.SchemaMeans,
+                Premise.RoleMeans,
+                Premise.AtVersion,
+                Premise.HasDefinition,
+                Premise.KnowsDependents,
+                EarlierCatalog.Guard {
+    boolean holdsIn(Catalog catalog);
+
+    /** What has changed if it doesn't hold. */
+    String subject();
+
+    /** Fails with 40001 unless it holds. */
+    default void require(Catalog catalog) {
+        if (!holdsIn(catalog)) {
+            throw CatalogEdit.changedMeanwhile(subject());
+        }
+    }
+
+    /** The name is that of this table, view or index, or with null of none. */
+    @Tag(50)
+    record NameMeans(QualifiedName name, @Nullable Long object) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.relationNamed(name).equals(Optional.ofNullable(object));
+        }
+
+        @Override
+        public String subject() {
+            return name.toString();
+        }
+    }
+
+    @Tag(51)
+    record SchemaMeans(String name, @Nullable Long schema) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.schemaNamed(name).equals(Optional.ofNullable(schema));
+        }
+
+        @Override
+        public String subject() {
+            return "schema " + name;
+        }
+    }
+
+    @Tag(52)
+    record RoleMeans(String name, long role) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.roles()
+                    .find(name)
+                    .filter(found -> found.id() == role)
+                    .isPresent();
+        }
+
+        @Override
+        public String subject() {
+            return "role " + name;
+        }
+    }
+
+    /** The object exists, at this {@link Property.Version}. */
+    @Tag(53)
+    record AtVersion(long object, long version, String subject) implements Premise {
+        public static AtVersion of(long object, String subject, Catalog catalog) {
+            return new AtVersion(object, catalog.versionOf(object), subject);
+        }
+
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.has(object) && catalog.versionOf(object) == version;
+        }
+    }
+
+    /** The view has this very plan, from which the statement has made another. */
+    @Tag(41)
+    record HasDefinition(long id, String name) implements Premise {
+        public HasDefinition(ViewDef view) {
+            this(view.id(), view.name());
+        }
+
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.views.withId(id) != null;
+        }
+
+        @Override
+        public String subject() {
+            return "materialized view " + name;
+        }
+    }
+
+    /** A cascade has found all that depends on what it drops. Each drop checks that for itself, and so finds a conflict. */
+    @Tag(54)
+    record KnowsDependents() implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return true;
+        }
+
+        @Override
+        public String subject() {
+            return "what depends on it";
+        }
+    }
+}

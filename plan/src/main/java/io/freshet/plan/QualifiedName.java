@@ -1,0 +1,10 @@
+package io.freshet.plan;
+
+/** A name in a schema. */
+public record QualifiedName(String schema, String name) {
+    /** As messages, HTTP and the {@code freshet} catalogs write it: without the schema if that is {@code public}. */
+    @Override
+    public String toString() {
+        return schema.equals(Catalog.PUBLIC) ? name : schema + "." + name;
+    }
+}
