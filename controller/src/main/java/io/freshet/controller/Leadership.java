@@ -21,6 +21,7 @@ import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
@@ -195,6 +196,14 @@ final class Leadership {
                 reply.accept(new ControllerCalls.Load(groups().stream()
                         .flatMap(each -> each.members().stream().map(Group.Member::load))
                         .toList()));
+            case ControllerCalls.FindLateMoment(List<String> sources, long tick) -> {
+                Moment moment = state.moments().latestSince(sources, tick);
+                if (moment != null) {
+                    schedules.markAwaited(moment);
+                }
+                reply.accept(new ControllerCalls.LateMoment(
+                        moment, finder.isBehind(sources, tick), state.catalog().version()));
+            }
             case ControllerCalls.FindMoment(Frontier frontier) ->
                 reply.accept(new ControllerCalls.FoundMoment(state.moments().lastAt(frontier)));
             case ControllerCalls.TakeMoment _ -> {

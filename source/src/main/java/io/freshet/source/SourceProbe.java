@@ -71,6 +71,11 @@ public interface SourceProbe {
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
     boolean isResponsive();
 
+    /** Whether its verdicts will come, however late, unless something fails. */
+    default boolean isBeingRead() {
+        return false;
+    }
+
     /** What keeps the source's moments late or away, if the probe knows better than that its primary is silent. */
     default @Nullable String trouble() {
         return null;

@@ -234,6 +234,14 @@ public final class ControllerClient {
                         result.complete(Optional.ofNullable(((ControllerCalls.FoundMoment) reply).moment())));
     }
 
+    /** Asks after sources that a fresh moment lacked. The catalog has all that the answer's moment holds. */
+    public CompletableFuture<ControllerCalls.LateMoment> findLateMoment(List<String> sources, Moment fresh) {
+        return call(new ControllerCalls.FindLateMoment(sources, fresh.tickMicros()), READ_TIMEOUT, (reply, result) -> {
+            ControllerCalls.LateMoment late = (ControllerCalls.LateMoment) reply;
+            cache.whenAt(late.catalogVersion(), _ -> result.complete(late));
+        });
+    }
+
     /** How long ago the moment was taken. */
     public long lagMillis(Moment moment) {
         return clock.ageMicros(moment) / 1000;

@@ -154,6 +154,14 @@ public final class MomentFinder {
         }
     }
 
+    /** Whether one of these sources is being read, and has yet to come as far as this tick. */
+    public boolean isBehind(List<String> names, long tick) {
+        return sources.stream()
+                .filter(source ->
+                        names.contains(source.name()) && source.probe().isBeingRead())
+                .anyMatch(source -> loggedAt.getOrDefault(source.name(), 0L) < tick);
+    }
+
     /** Why there has been no recent moment of these sources, or null if there has been one or nobody knows. */
     public @Nullable String waitingFor(List<String> names) {
         List<Source> wanted =

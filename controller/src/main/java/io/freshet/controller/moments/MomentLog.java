@@ -114,13 +114,19 @@ public final class MomentLog {
 
     /** The furthest moment that serves the sources, restricted to them, or null if none has yet. */
     public @Nullable Moment latest(Collection<String> sources) {
+        Moment best = latestSince(sources, Long.MIN_VALUE);
+        return best == null ? null : best.restrict(sources);
+    }
+
+    /** That moment with all the sources that it has, unless it was taken before this tick. */
+    public @Nullable Moment latestSince(Collection<String> sources, long tickMicros) {
         Moment best = null;
         for (Moment entry : bySeq()) {
-            if (entry.frontier().hasAll(sources) && (best == null || serves(entry, best))) {
-                best = entry.restrict(sources);
+            if (entry.frontier().hasAll(sources) && (best == null || serves(entry, best.restrict(sources)))) {
+                best = entry;
             }
         }
-        return best;
+        return best == null || best.tickMicros() < tickMicros ? null : best;
     }
 
     /**

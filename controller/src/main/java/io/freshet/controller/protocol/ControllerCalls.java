@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's questions to the controller's leader. Each is safe to ask twice. */
 public final class ControllerCalls {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 3, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 4, Request.class, Reply.class);
 
     private ControllerCalls() {}
 
@@ -52,7 +52,20 @@ public final class ControllerCalls {
     @Tag(7)
     public record FindMoment(Frontier frontier) implements Request {}
 
+    /** Asks for a {@link LateMoment} of these sources that was taken at this tick or later. */
+    @Tag(12)
+    public record FindLateMoment(List<String> sources, long tickMicros) implements Request {}
+
     public sealed interface Reply {}
+
+    /**
+     * The furthest moment of some sources. Views over other sources may have passed it.
+     *
+     * @param moment null if there is none yet
+     * @param isComing whether one of the sources is only behind
+     */
+    @Tag(12)
+    public record LateMoment(@Nullable Moment moment, boolean isComing, long catalogVersion) implements Reply {}
 
     /** The moment, or null if the log has none. */
     @Tag(9)

@@ -32,10 +32,14 @@ public final class Snapshot implements AutoCloseable {
     /** How long a statement that waits for a source goes on taking moments that lack it. */
     public static final Duration SOURCE_PATIENCE = Duration.ofSeconds(5);
 
+    /** A view over other sources may have passed every late moment, so a read must not try them for ever. */
+    private static final int MOST_LATE_MOMENTS = 5;
+
     private final Cluster cluster;
     private final ReadNames names = new ReadNames();
     private @Nullable Pinned pinned;
     private boolean used;
+    private int lateMoments;
     private long waitingSinceNanos;
     private @Nullable Catalog latest;
     private @Nullable Catalog atMoment;
@@ -110,31 +114,37 @@ public final class Snapshot implements AutoCloseable {
             BooleanSupplier mayTryAnother,
             Function<Pinned, CompletableFuture<T>> reads) {
         Frontier atLeast = scope.minFrontier();
-        return take(job, scope).thenCompose(at -> {
-            for (String source : sources) {
-                if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
-                    close();
-                    return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
-                } else if (!at.moment.frontier().has(source)) {
-                    scope.noteAbsent(source);
-                    throw conflict("this transaction's moment lacks source \"" + source + "\", which did not answer");
-                }
-            }
-            CompletableFuture<T> result = at.moment.frontier().covers(atLeast.restrict(sources))
-                    ? reads.apply(at)
-                    : CompletableFuture.failedFuture(
-                            conflict("this transaction's moment is before freshet.min_frontier"));
-            return Futures.andFinally(result, () -> used |= !result.isCompletedExceptionally())
-                    .exceptionallyCompose(failure -> {
-                        if (used
-                                || !Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
-                                || !mayTryAnother.getAsBoolean()) {
-                            return CompletableFuture.failedFuture(failure);
+        return take(job, scope)
+                .thenCompose(fresh -> awaitLagging(job, sources, fresh))
+                .thenCompose(at -> {
+                    for (String source : sources) {
+                        if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
+                            close();
+                            return job.sleep(RETRY_DELAY)
+                                    .thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
+                        } else if (!at.moment.frontier().has(source)) {
+                            scope.noteAbsent(source);
+                            throw conflict(
+                                    "this transaction's moment lacks source \"" + source + "\", which did not answer");
                         }
-                        close();
-                        return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
-                    });
-        });
+                    }
+                    CompletableFuture<T> result = at.moment.frontier().covers(atLeast.restrict(sources))
+                            ? reads.apply(at)
+                            : CompletableFuture.failedFuture(
+                                    conflict("this transaction's moment is before freshet.min_frontier"));
+                    return Futures.andFinally(result, () -> used |= !result.isCompletedExceptionally())
+                            .exceptionallyCompose(failure -> {
+                                if (used
+                                        || lateMoments >= MOST_LATE_MOMENTS
+                                        || !Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                                        || !mayTryAnother.getAsBoolean()) {
+                                    return CompletableFuture.failedFuture(failure);
+                                }
+                                close();
+                                return job.sleep(RETRY_DELAY)
+                                        .thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
+                            });
+                });
     }
 
     /** Notes reads that have been answered, at the moment or at a primary. See {@link ReadNames#add}. */
@@ -160,6 +170,32 @@ public final class Snapshot implements AutoCloseable {
             atMoment = current.asOf(pinned.moment.seq());
         }
         return atMoment;
+    }
+
+    /** A source that is behind is in no fresh moment, so a first read waits for a late one that is no older. */
+    private CompletableFuture<Pinned> awaitLagging(Job job, Collection<String> sources, Pinned fresh) {
+        if (used
+                || sources.stream()
+                        .noneMatch(source -> !fresh.moment.frontier().has(source)
+                                && cluster.catalog().followed(source).isPresent())) {
+            lateMoments = 0;
+            return CompletableFuture.completedFuture(fresh);
+        }
+        Pinned[] best = {fresh};
+        return Futures.repeat(() -> job.await(cluster.controller().findLateMoment(List.copyOf(sources), fresh.moment))
+                        .thenCompose(late -> {
+                            if (late.moment() != null) {
+                                close();
+                                lateMoments += sources.size() > 1 ? 1 : 0;
+                                best[0] = new Pinned(
+                                        late.moment(), cluster.mirror().pin(late.moment()), fresh.named);
+                                pinned = best[0];
+                            } else if (late.isComing()) {
+                                return Futures.againAfter(job.sleep(RETRY_DELAY));
+                            }
+                            return Futures.stop();
+                        }))
+                .thenApply(_ -> best[0]);
     }
 
     /** Like a view that is filling, a PostgreSQL source that is new or being copied makes a first read wait. */

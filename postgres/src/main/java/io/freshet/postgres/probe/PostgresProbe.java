@@ -94,12 +94,17 @@ public final class PostgresProbe implements SourceProbe {
     }
 
     @Override
-    public boolean isResponsive() {
+    public boolean isBeingRead() {
         SourceStatus status = capture.status();
         return status != null
                 && status.state() == SourceStatus.State.STREAMING
                 && primary != null
-                && primary.isAnswering()
+                && primary.isAnswering();
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return isBeingRead()
                 && (judging.size() < MANY_VERDICTS
                         || (judging.size() < MOST_VERDICTS && isOlder(judgedAtNanos, LAGGING_INTERVAL)));
     }

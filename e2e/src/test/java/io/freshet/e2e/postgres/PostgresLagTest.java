@@ -1,0 +1,62 @@
+package io.freshet.e2e.postgres;
+
+import static io.freshet.e2e.postgres.Following.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.e2e.Program;
+import io.freshet.testkit.PostgresCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A source that is only slow is waited for. */
+class PostgresLagTest {
+    private static final String TABLE = "CREATE TABLE t (id serial PRIMARY KEY)";
+
+    @Test
+    void aReadWaitsForASourceThatIsBehindAndSeesEveryEarlierCommit() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source =
+                        Following.start("behind", servers, TABLE, "CREATE TABLE busy (id serial PRIMARY KEY)")) {
+            source.createView("behind_v", "SELECT count(*) FROM $.t");
+            source.createView("behind_now", "SELECT count(*) FROM $.t WHERE now() > to_timestamp(id)");
+            source.read("SELECT * FROM behind_v, behind_now");
+            servers.standby().set("recovery_min_apply_delay", "2s");
+            try (Writer _ = new Writer(_ -> source.write("INSERT INTO busy DEFAULT VALUES", "SELECT pg_sleep(0.05)"))) {
+                Following.awaitStall("behind_v", "has yet to replay");
+                int rows = 0;
+                for (List<String> read : List.of(
+                        List.of("SELECT count(*) FROM behind.t"),
+                        List.of("BEGIN READ ONLY", "TABLE behind_v"),
+                        List.of("SELECT * FROM behind_v NATURAL JOIN behind_now"))) {
+                    source.write("INSERT INTO t DEFAULT VALUES");
+                    assertThat(run(read.toArray(String[]::new))).containsExactly(String.valueOf(++rows));
+                }
+                servers.cut();
+                assertThatThrownBy(() -> run("TABLE behind.t")).hasMessageContaining("40001");
+            } finally {
+                servers.heal();
+            }
+        }
+    }
+
+    @Test
+    void aServerThatIsSilentWhileItHasTheStreamKeepsIt() throws InterruptedException {
+        String sender = "SELECT active_pid FROM pg_replication_slots WHERE database = 'silent'";
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.start("silent", servers, TABLE)) {
+            source.read("TABLE silent.t");
+            String pid = source.query(source.servers.standby(), sender).getFirst();
+            Program.run(List.of("bash", "-c", "kill -STOP " + pid)).succeeded();
+            try {
+                source.write("INSERT INTO t DEFAULT VALUES");
+                Thread.sleep(Duration.ofSeconds(17));
+            } finally {
+                Program.run(List.of("bash", "-c", "kill -CONT " + pid)).succeeded();
+            }
+            assertThat(source.read("TABLE silent.t")).containsExactly("1");
+            assertThat(source.query(source.servers.standby(), sender)).containsExactly(pid);
+        }
+    }
+}
