@@ -15,8 +15,11 @@ Both databases give `ÉMILE`.
 | Trace columns while binding | Chosen. Nothing is stored, and it costs nothing unless the databases disagree. |
 
 **Fix.** `ColumnIds` knows the default of the databases that each column is made from, through subqueries, groups and set-returning functions. Text takes that. Text with no known origin,
-such as a literal or a number out of a union, gets what all the defaults agree on, at a strength below any database's own. So a gap in the tracing gives a refusal, or `C` if one of the sources
+such as a literal, gets what all the defaults agree on, at a strength below any database's own. So a gap in the tracing gives a refusal, or `C` if one of the sources
 has that, and never an answer that no database would give.
+
+**A wrong guess.** I took `C` for harmless there, and left unions, windows, scalar subqueries and views untraced. But beside a built-in table an enum that had passed through one still gave `éMILE`
+(`enum-and-json-lose-their-databases-collation`). They are all traced now, a view's columns through its plan (`ColumnSources`).
 
 **A side effect.** A recursive query that starts from a literal now met its own step with another collation. Its step is bound again with the wider type.
 

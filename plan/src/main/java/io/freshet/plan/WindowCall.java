@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
@@ -11,6 +12,15 @@ import java.util.function.UnaryOperator;
  */
 public sealed interface WindowCall {
     SqlType type();
+
+    /** What its result is made from. */
+    default List<Expr> arguments() {
+        return switch (this) {
+            case Rank _ -> List.of();
+            case Pick pick -> List.of(pick.value());
+            case Aggregated aggregated -> aggregated.call().arguments();
+        };
+    }
 
     @Tag(1)
     record Rank(Ranking ranking) implements WindowCall {

@@ -97,6 +97,15 @@ class FollowedBindingTest {
             SELECT left(b.doc ->> 'n', a.k) || 'x' FROM shop.docs a, de.docs b                 # de-x-icu
             SELECT theirs ->> 'n' FROM mixed                                                   # de-x-icu
             SELECT a.raw ->> 'n' FROM shop.docs a, s.names c                                   # en-x-icu
+            SELECT (SELECT raw FROM shop.docs) ->> 'n' FROM s.names                            # en-x-icu
+            SELECT (ARRAY(SELECT k FROM shop.docs))[1]::text FROM s.names                      # en-x-icu
+            SELECT first_value(raw) OVER (PARTITION BY name) ->> 'n' FROM shop.docs, s.names   # en-x-icu
+            SELECT k::text FROM (SELECT 1 k FROM s.names UNION ALL SELECT k FROM shop.docs) u  # en-x-icu
+            SELECT k::text FROM (SELECT 1 k FROM s.names UNION SELECT k FROM shop.docs) u      # en-x-icu
+            SELECT x ->> 'n' FROM shop.docs, s.names, LATERAL (VALUES (raw)) v (x)             # en-x-icu
+            SELECT theirs ->> 'n' FROM beside                                                  # en-x-icu
+            SELECT ours ->> 'n' FROM beside                                                    # C
+            WITH RECURSIVE r (n) AS (SELECT 0 FROM s.names UNION SELECT k FROM r, shop.docs) SELECT n::text FROM r # en-x-icu
             SELECT left(c.name, a.k) || 'x' FROM shop.docs a, s.names c                        # C
             SELECT (a.doc ->> 'n') || (b.doc ->> 'n') FROM shop.docs a, de.docs b              # refused
             SELECT CASE WHEN a.k > b.k THEN 'a' ELSE 'B' END FROM shop.docs a, de.docs b       # refused
@@ -110,6 +119,8 @@ class FollowedBindingTest {
                         documents(21, "de", Collations.named("de-x-icu").orElseThrow()))));
         define("CREATE TABLE s.names (name text PRIMARY KEY)");
         define("CREATE MATERIALIZED VIEW mixed AS SELECT b.doc AS theirs FROM shop.docs a JOIN de.docs b USING (k)");
+        define(
+                "CREATE MATERIALIZED VIEW beside AS SELECT raw theirs, name::json ours FROM shop.docs JOIN s.names ON k = length(name)");
 
         Collation found = select(query).columns().getFirst().type().collation();
         if (expected.equals("refused")) {

@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
+import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
@@ -186,6 +187,7 @@ final class CommonTable {
         Rel next = step.withValues(queries.cast(step.values(), types)).toRel(context);
         Rel rel = Recursion.of(base.withOrigin().toRel(context), next, !union.all(), context.ids);
         List<Column> columns = rel.columns().subList(0, types.size());
+        passDefaults(step.values(), columns);
         if (!union.all()) {
             columns.forEach(context::comparable);
         }
@@ -212,6 +214,13 @@ final class CommonTable {
         Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
         self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
         selfReferences = 0;
+        passDefaults(base.values(), scan.columns());
+    }
+
+    private void passDefaults(List<Expr> values, List<Column> columns) {
+        for (int place = 0; place < columns.size(); place++) {
+            context.ids.giveDefault(columns.get(place), context.ids.defaultOf(values.get(place)));
+        }
     }
 
     /** PostgreSQL has one default collation, so the terms of a recursive query can't differ in that. */

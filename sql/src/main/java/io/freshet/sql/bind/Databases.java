@@ -62,7 +62,7 @@ final class Databases {
         return read.stream().map(this::collationOf).distinct().count() > 1;
     }
 
-    /** What the default collations of these sources agree on, or null if one of them is C. */
+    /** What the default collations of these sources agree on. C gives way to any other, and is null. */
     @Nullable
     Collated defaultOf(Collection<String> sources) {
         Collated met = null;
@@ -70,8 +70,6 @@ final class Databases {
             Optional<Collation> own = collationOf(source);
             if (own.isPresent()) {
                 met = Collated.meet(met, new Collated(own.get(), Collated.Strength.DEFAULT));
-            } else if (!source.equals(Frontier.TIME)) {
-                return null;
             }
         }
         return met;
@@ -85,7 +83,7 @@ final class Databases {
 
     /** A statement has a database's currency if all that it reads agrees on that. */
     Conventions conventions(@Nullable String zone, Conventions.Origins origins) {
-        Collated agreed = defaultOf(read);
+        Collated agreed = read.stream().map(this::collationOf).allMatch(Optional::isPresent) ? defaultOf(read) : null;
         return new Conventions(
                 zone,
                 agreed == null ? null : agreed.collation(),

@@ -119,7 +119,7 @@ final class Orders {
                 .max()
                 .orElseThrow();
         List<Column> keys = ids.fresh(Lists.concat(List.of(SqlType.INT4), Collections.nCopies(depth, SqlType.BYTEA)));
-        List<Column> columns = ids.fresh(types);
+        List<Column> columns = ids.uniting(Lists.map(branches, Selection::values), types);
         List<Rel> numbered = new ArrayList<>();
         for (Selection branch : branches) {
             List<Expr> values = new ArrayList<>(branch.values());

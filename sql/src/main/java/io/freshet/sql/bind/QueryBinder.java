@@ -148,7 +148,7 @@ final class QueryBinder {
             branches.add(
                     Rel.scan(new Plan.Values(types, constant.getOrDefault(true, List.of())), List.of(), context.ids));
         }
-        return Rel.union(branches, context.ids.fresh(types));
+        return Rel.union(branches, context.ids.uniting(Lists.map(branches, Rel::columns), types));
     }
 
     private Selection setOperation(Query.SetOperation operation, Scope scope) {
@@ -196,7 +196,8 @@ final class QueryBinder {
         List<Rel> branches = Lists.map(typed, operand -> operand.toRel(context));
         Rel rel;
         if (operation.operator() == Query.SetOperator.UNION) {
-            rel = Rel.union(branches, context.ids.fresh(types)).distinct();
+            rel = Rel.union(branches, context.ids.uniting(Lists.map(branches, Rel::columns), types))
+                    .distinct();
         } else {
             JoinKind kind = operation.operator() == Query.SetOperator.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
             rel = branches.getFirst();

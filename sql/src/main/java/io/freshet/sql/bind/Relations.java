@@ -3,7 +3,6 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.plan.Catalog;
@@ -56,7 +55,7 @@ final class Relations {
     }
 
     Input scan(ViewDef view) {
-        return readFrom(view.sources(), input(Catalog.PUBLIC, view.name(), view.scan(), view.columns()));
+        return readFrom(view.sources(), view.plan(), input(Catalog.PUBLIC, view.name(), view.scan(), view.columns()));
     }
 
     Input scan(TableDef table) {
@@ -64,14 +63,17 @@ final class Relations {
     }
 
     Input scan(TableDef table, boolean only) {
-        return readFrom(List.of(table.source()), rowsOf(table, only));
+        return readFrom(List.of(table.source()), new Plan.TableScan(table), rowsOf(table, only));
     }
 
-    private Input readFrom(List<String> sources, Input rows) {
+    private Input readFrom(List<String> sources, Plan definition, Input rows) {
         context.databases.read(sources);
         if (context.tracesOrigins) {
-            Collated theirs = context.databases.defaultOf(sources);
-            rows.rel().columns().forEach(column -> context.ids.giveDefault(column, theirs));
+            List<Set<String>> origins = new ColumnSources(catalog).of(definition);
+            for (int place = 0; place < origins.size(); place++) {
+                context.ids.giveDefault(
+                        rows.rel().columns().get(place), context.databases.defaultOf(origins.get(place)));
+            }
         }
         return rows;
     }

@@ -57,7 +57,7 @@ final class SubqueryBinder {
         Extension input = new Extension(cut.rel(), context.ids);
         AggregateCall call = new AggregateCall(
                 signature.kind(), signature.arguments(), false, Exprs.TRUE, input.keys(cut.order()), signature.type());
-        Column array = context.ids.fresh(signature.type());
+        Column array = context.ids.madeFrom(signature.arguments(), signature.type());
         Expr empty = context.resolver.cast(Exprs.unknown("{}"), array.type(), CastContext.IMPLICIT);
         return scalar(
                 input.rel().aggregate(List.of(), List.of(call), List.of(array)),
@@ -110,7 +110,7 @@ final class SubqueryBinder {
         };
         List<Expr> tests = new ArrayList<>();
         for (AggregateKind kind : extremes) {
-            Column extreme = context.ids.fresh(right.type());
+            Column extreme = context.ids.freshFor(right);
             AggregateCall call = AggregateCall.of(kind, List.of(right), right.type());
             Expr value = scalar(rows.aggregate(List.of(), List.of(call), List.of(extreme)), extreme);
             tests.add(Exprs.isTrue(new Expr.Compare(operator, left, value)));

@@ -64,7 +64,7 @@ final class Windows {
     }
 
     Column add(Window window, WindowCall call, ColumnIds ids) {
-        return columns.computeIfAbsent(new Use(window, call), _ -> ids.fresh(call.type()));
+        return columns.computeIfAbsent(new Use(window, call), _ -> ids.madeFrom(call.arguments(), call.type()));
     }
 
     boolean isEmpty() {

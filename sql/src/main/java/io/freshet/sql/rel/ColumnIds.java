@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the identities of one statement's columns. */
@@ -51,6 +52,14 @@ public final class ColumnIds {
             operands.forEach(operand -> giveDefault(column, defaultOf(operand)));
         }
         return column;
+    }
+
+    /** Fresh columns for the union of these rows. */
+    public List<Column> uniting(List<? extends List<? extends Expr>> rows, List<SqlType> types) {
+        return IntStream.range(0, types.size())
+                .mapToObj(place ->
+                        madeFrom(rows.stream().<Expr>map(row -> row.get(place)).toList(), types.get(place)))
+                .toList();
     }
 
     public void giveDefault(Column column, @Nullable Collated ofDatabase) {

@@ -35,7 +35,7 @@ public final class Subqueries {
 
     public Column placeholder(Subquery subquery) {
         return columns.computeIfAbsent(subquery, _ -> {
-            Column column = ids.fresh(subquery.type());
+            Column column = ids.madeFrom(List.of(subquery.value()), subquery.type());
             pending.put(column.index(), subquery);
             placeholders.set(column.index());
             return column;
