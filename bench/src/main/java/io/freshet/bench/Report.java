@@ -3,6 +3,7 @@ package io.freshet.bench;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Primaries;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Freshness;
@@ -36,13 +37,17 @@ public final class Report {
         figure("load_s", lumen.preparation().loadSeconds());
         figure("fill_s", lumen.preparation().fillSeconds());
         figure("warm_up_s", timeline.warmUpSeconds());
-        addFreshness(meters.freshness());
+        addFreshness(
+                meters.freshness(),
+                lumen.preparation().subscribers() > lumen.preparation().views());
         if (!timeline.events().isEmpty()) {
             figure("recovery_s", timeline.recoverySeconds());
         }
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());
-        figure("commit_send_delay_p99_ms", meters.sendDelay().takeTotal().p99());
+        figure(
+                "commit_send_delay_p99_ms",
+                measured("commit_send_delay", meters.sendDelay().takeTotal()).p99());
         figure("commit_retries", lumen.writers().retries());
         figure("commit_unknown_outcomes", lumen.writers().unknownOutcomes());
         figure("reads_per_s", meters.reads().perSecond());
@@ -130,20 +135,34 @@ public final class Report {
         values.put("phantoms", findings.phantomCount());
     }
 
-    private void addFreshness(Freshness freshness) {
+    private void addFreshness(Freshness freshness, boolean hasOthers) {
         addPercentiles("freshness", freshness.worse());
-        figure("freshness_probes_p99_ms", freshness.probes().p99());
-        figure("freshness_others_p99_ms", freshness.others().p99());
+        figure(
+                "freshness_probes_p99_ms",
+                measured("freshness_probes", freshness.probes()).p99());
+        if (hasOthers) {
+            figure(
+                    "freshness_others_p99_ms",
+                    measured("freshness_others", freshness.others()).p99());
+        }
         figure("worst_view", freshness.worstView());
         figure("worst_view_p99_ms", freshness.worstViewP99Ms());
         figure("resumed_max_ms", freshness.resumedMaxMs());
     }
 
     private void addPercentiles(String name, Percentiles percentiles) {
-        figure(name + "_p50_ms", percentiles.p50());
+        figure(name + "_p50_ms", measured(name, percentiles).p50());
         figure(name + "_p99_ms", percentiles.p99());
         figure(name + "_p999_ms", percentiles.p999());
         figure(name + "_max_ms", percentiles.max());
+    }
+
+    /** Zeros would pass for the best of results. A wrong answer is the graver news, and leaves no figures anyway. */
+    private Percentiles measured(String name, Percentiles percentiles) {
+        if (percentiles.samples() == 0 && wrongAnswers.isEmpty()) {
+            throw new BenchException("the run has no figures, because nothing was timed for " + name);
+        }
+        return percentiles;
     }
 
     private void addWorkers(Insides.Workers workers) {

@@ -11,13 +11,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One traffic for many loops, none of which ever sleeps for it. Waking a thread takes far longer than a commit holds
+ * One traffic for many loops, none of which ever sleeps or spins for it. Waking a thread takes far longer than a commit holds
  * the traffic, so loops that slept in turn spent half their time asleep, and capped the rate.
  */
 final class SharedTraffic {
-    /** Some microseconds, which outlasts most holders. */
-    private static final int SPINS = 200;
-
     private static final long GAP_NANOS = 200_000;
 
     private final Commits traffic;
@@ -37,10 +34,10 @@ final class SharedTraffic {
         });
     }
 
-    /** Like {@link Commits#acknowledge}, or null if another loop has the traffic. */
+    /** For each of these commits, what {@link Commits#acknowledge} gives. It is null if another loop has the traffic. */
     @Nullable
-    List<Commit> tryAcknowledge(Commit commit) {
-        return ifFree(() -> traffic.acknowledge(commit));
+    List<List<Commit>> tryAcknowledge(List<Commit> commits) {
+        return ifFree(() -> commits.stream().map(traffic::acknowledge).toList());
     }
 
     /** Runs a short piece of a long job on the traffic, and then leaves the loops time to find it free. */
@@ -55,16 +52,13 @@ final class SharedTraffic {
     }
 
     private <T> @Nullable T ifFree(Supplier<T> work) {
-        for (int spin = 0; spin < SPINS; spin++) {
-            if (turn.tryLock()) {
-                try {
-                    return work.get();
-                } finally {
-                    turn.unlock();
-                }
-            }
-            Thread.onSpinWait();
+        if (!turn.tryLock()) {
+            return null;
         }
-        return null;
+        try {
+            return work.get();
+        } finally {
+            turn.unlock();
+        }
     }
 }

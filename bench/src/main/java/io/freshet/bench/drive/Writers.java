@@ -19,6 +19,7 @@ import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -236,6 +237,12 @@ public final class Writers implements AutoCloseable {
 
         private final int stockSize = (int) Math.ceil(share * STOCK_SECONDS);
 
+        /** Commits that are saved, and when. They go back to the traffic together. */
+        private final List<Commit> saved = new ArrayList<>();
+
+        private final LongArrayList savedAt = new LongArrayList();
+        private final Runnable releaseSaved = run.supervisor().watched(this::releaseSaved);
+
         Lane(EventLoop loop, SplittableRandom random) {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
@@ -284,6 +291,31 @@ public final class Writers implements AutoCloseable {
         void submit(Commit commit, long due) {
             unfinished.incrementAndGet();
             new Write(this, commit, due).enqueue();
+        }
+
+        void release(Commit commit, long now) {
+            if (saved.isEmpty()) {
+                loop.execute(releaseSaved);
+            }
+            saved.add(commit);
+            savedAt.add(now);
+        }
+
+        /** A commit that follows another is due when that one was saved. */
+        private void releaseSaved() {
+            List<List<Commit>> dependents = shared.tryAcknowledge(saved);
+            if (dependents == null) {
+                Loops.later(loop, BUSY_NANOS, releaseSaved);
+                return;
+            }
+            for (int i = 0; i < dependents.size(); i++) {
+                for (Commit dependent : dependents.get(i)) {
+                    submit(dependent, savedAt.getLong(i));
+                }
+            }
+            unfinished.addAndGet(-saved.size());
+            saved.clear();
+            savedAt.clear();
         }
 
         @Nullable
@@ -416,17 +448,7 @@ public final class Writers implements AutoCloseable {
             notePosition(commit.source(), position, now);
             run.meters().commits().finished(due, now);
             record(commit, position);
-            release(now);
-        }
-
-        private void release(long savedAt) {
-            List<Commit> dependents = shared.tryAcknowledge(commit);
-            if (dependents == null) {
-                Loops.later(lane.loop, BUSY_NANOS, run.supervisor().watched(() -> release(savedAt)));
-                return;
-            }
-            dependents.forEach(dependent -> lane.submit(dependent, savedAt));
-            unfinished.decrementAndGet();
+            lane.release(commit, now);
         }
     }
 }
