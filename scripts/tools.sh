@@ -89,11 +89,6 @@ archive_classes() {
       "${@:2}" -Xshare:dump -XX:SharedClassListFile="$scratch/classes" -XX:SharedArchiveFile="$archive.new" &&
       mv "$archive.new" "$archive"
   } >"$tools/rehearsal.log" 2>&1 || touch "$archive"
-  # ZGC, which nodes get on 16 cores or more, has wider references and needs an archive of its own.
-  if [[ -s $archive && -z ${FRESHET_RELEASING:-} ]] && (($(nproc) >= 16)); then
-    { "${@:2}" -XX:+UseZGC -Xshare:dump -XX:SharedClassListFile="$scratch/classes" -XX:SharedArchiveFile="$archive.new" &&
-      mv "$archive.new" "$archive.zgc"; } >>"$tools/rehearsal.log" 2>&1 || rm -f "$archive.new"
-  fi
   rm -rf "$scratch"
 }
 

@@ -16,12 +16,10 @@ final class JvmOptions {
     private static final long REQUEST_ROOM_MB = 512;
 
     private static final long MIN_HEAP_FOR_CONCURRENT_MB = 150;
-    private static final long MIN_HEAP_FOR_ZGC_MB = 1000;
 
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
     private static final int QUIET_CONTROLLER_NODES = 100;
 
-    private static final String ZGC = "-XX:+UseZGC";
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
@@ -37,6 +35,7 @@ final class JvmOptions {
                 "-Xmx" + (heapMb + REQUEST_ROOM_MB) + "m",
                 "-Xss8m", // Planning recurses, and frames are biggest before the compilers have finished.
                 "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
                 "-XX:+UnlockDiagnosticVMOptions",
                 // It would save some allocations; how many was not measured. It miscompiles: 6 of 6 processes found a
                 // null in a
@@ -57,7 +56,7 @@ final class JvmOptions {
         if (node.role() == Role.WORKER) {
             options.addAll(forWorker(whole));
         }
-        options.addAll(sharedClasses(options.contains(ZGC)));
+        options.addAll(sharedClasses());
         for (ClusterSetting<String> setting : List.of(
                 ClusterSetting.JAVA_OPTIONS,
                 ClusterSetting.javaOptionsOf(node.role().label()),
@@ -83,8 +82,8 @@ final class JvmOptions {
     }
 
     /** The launcher's archive, once it has made it. Moving it in memory would give each node a private copy. */
-    private static List<String> sharedClasses(boolean forZgc) {
-        String archive = System.getProperty("freshet.classes", "") + (forZgc ? ".zgc" : "");
+    private static List<String> sharedClasses() {
+        String archive = System.getProperty("freshet.classes", "");
         return new File(archive).length() == 0
                 ? List.of()
                 : List.of(
@@ -98,23 +97,11 @@ final class JvmOptions {
         if (machine.cores() <= Machine.FEW_CORES || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
             return SERIAL_COLLECTOR;
         }
-        // Commits and reads wait for these, and G1's pauses of 5 to 10 ms would be their p99.
-        if (machine.hasSpareCores()
-                && heapMb >= MIN_HEAP_FOR_ZGC_MB
-                && (role == Role.GATEWAY || role == Role.STORE || role == Role.SOURCE)) {
-            return List.of(
-                    ZGC,
-                    "-Xms256m",
-                    "-XX:ConcGCThreads=2",
-                    "-XX:ZCollectionIntervalMinor=2",
-                    "-XX:ZCollectionIntervalMajor=30",
-                    "-XX:ZUncommitDelay=20");
-        }
         return List.of(
                 "-XX:+UseG1GC",
                 "-Xms" + Math.min(256, heapMb / 4) + "m",
                 "-XX:+ExplicitGCInvokesConcurrent",
-                "-XX:MaxNewSize=" + Math.min(heapMb / 4, role == Role.WORKER ? 512 : 256) + "m",
+                "-XX:MaxNewSize=" + Math.min(heapMb / 4, youngMb(role)) + "m",
                 "-XX:G1HeapRegionSize=4m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
                 "-XX:GCTimeRatio=4", // With these three, a heap stays near the size of its contents.
@@ -127,6 +114,15 @@ final class JvmOptions {
                 "-XX:ParallelGCThreads=4",
                 "-XX:ConcGCThreads=1",
                 "-XX:+UseTransparentHugePages");
+    }
+
+    /** A few seconds' garbage at 40,000 commits a second. */
+    private static long youngMb(Role role) {
+        return switch (role) {
+            case WORKER -> 512;
+            case GATEWAY, CAPTURE -> 256;
+            case SOURCE, REPLICA, STORE, CONTROLLER, TOOL -> 64;
+        };
     }
 
     /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
