@@ -1,11 +1,14 @@
 package io.freshet.consensus.member;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pulses of one leadership, and the read barriers that wait for them. A barrier passes when a majority has echoed
@@ -13,6 +16,9 @@ import java.util.function.LongSupplier;
  */
 final class Barriers {
     private record Barrier(long round, long index, Consumer<Boolean> callback) {}
+
+    /** How long the quickest follower has to echo, before the other is asked too. */
+    private static final Duration PATIENCE = Duration.ofMillis(3);
 
     private final Env env;
     private final Peers peers;
@@ -23,6 +29,11 @@ final class Barriers {
     private long sentRound;
     private long wantedRound;
     private boolean scheduled;
+
+    /** In a group of three, the follower whose echo made the last majority. */
+    private @Nullable String quickest;
+
+    private Timer patience = () -> {};
 
     Barriers(Env env, Peers peers, int term, LongSupplier appliedIndex) {
         this.env = env;
@@ -38,14 +49,29 @@ final class Barriers {
         pulseIfWanted();
     }
 
+    /** Asks every follower. */
     void pulse() {
+        patience.cancel();
         PeerMessage.Pulse pulse = new PeerMessage.Pulse(term, ++sentRound);
         peers.names().forEach(name -> peers.ask(name, pulse));
         release();
     }
 
+    private void pulseForMajority() {
+        if (quickest == null) {
+            pulse();
+        } else {
+            peers.ask(quickest, new PeerMessage.Pulse(term, ++sentRound));
+            patience = env.schedule(PATIENCE, this::pulse);
+        }
+    }
+
     void onEcho(String member, long round) {
         int peer = peers.names().indexOf(member);
+        if (echoed.length == 2 && round == sentRound && confirmedRound() < round) {
+            quickest = member;
+            patience.cancel();
+        }
         echoed[peer] = Math.max(echoed[peer], round);
         release();
         pulseIfWanted();
@@ -67,6 +93,7 @@ final class Barriers {
     /** The leadership is over. */
     void abandon() {
         wantedRound = 0;
+        patience.cancel();
         while (!waiting.isEmpty()) {
             waiting.remove().callback().accept(false);
         }
@@ -79,7 +106,7 @@ final class Barriers {
             env.execute(() -> {
                 scheduled = false;
                 if (wantedRound > sentRound) {
-                    pulse();
+                    pulseForMajority();
                 }
             });
         }

@@ -77,7 +77,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.env = env;
         this.machine = machine;
         this.members = env.config().groupOf(env.self());
-        this.settings = Settings.of(env.config());
+        this.settings = Settings.of(env.config(), env.self().role());
         this.storage = new Storage(env);
         var _ = storage.watch(machine);
         this.applier = new Applier<>(env, machine, storage, events);

@@ -3,6 +3,7 @@ package io.freshet.consensus.member;
 import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.Role;
 import java.time.Duration;
 
 /**
@@ -13,12 +14,13 @@ import java.time.Duration;
  * @param diskReserveBytes the free space below which a disk counts as nearly full
  */
 record Settings(RaftEngine.Tuning tuning, Duration batchInterval, long checkpointBytes, long diskReserveBytes) {
-    static Settings of(ClusterConfig config) {
+    static Settings of(ClusterConfig config, Role role) {
         long checkpointBytes = config.get(ClusterSetting.CONSENSUS_CHECKPOINT_BYTES);
         return new Settings(
                 new RaftEngine.Tuning(
                         config.get(ClusterSetting.CONSENSUS_FAILURE_TIMEOUT),
-                        Math.min(checkpointBytes, config.get(ClusterSetting.CONSENSUS_MEMORY_BYTES))),
+                        Math.min(checkpointBytes, config.get(ClusterSetting.CONSENSUS_MEMORY_BYTES)),
+                        role == Role.SOURCE || role == Role.STORE),
                 config.get(ClusterSetting.CONSENSUS_BATCH),
                 checkpointBytes,
                 config.get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES));

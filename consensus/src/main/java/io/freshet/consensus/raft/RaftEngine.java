@@ -62,8 +62,9 @@ public final class RaftEngine {
      *
      * @param failureTimeout how long followers wait for a silent leader
      * @param windowBytes how much of the committed log stays in memory
+     * @param restsSpare whether a {@link SpareFollower} may trail, which suits groups whose followers nobody reads
      */
-    public record Tuning(Duration failureTimeout, long windowBytes) {}
+    public record Tuning(Duration failureTimeout, long windowBytes, boolean restsSpare) {}
 
     private final Env env;
     private final Ledger ledger;
@@ -75,6 +76,7 @@ public final class RaftEngine {
     private final Map<String, Long> heardAt = new HashMap<>();
     private final LoopExecutor executor;
     private final CommitWindow window;
+    private final SpareFollower spare;
     private final RaftNodeImpl node;
     private final RaftState state;
     private LogPosition syncing = LogPosition.START;
@@ -94,6 +96,7 @@ public final class RaftEngine {
                 members.stream().filter(name -> !name.equals(env.self().name())).toList();
         this.executor = new LoopExecutor(env, this::afterTasks);
         this.window = new CommitWindow(tuning.windowBytes(), env.random());
+        this.spare = new SpareFollower(env);
         this.lastTermWithLeader = ledger.term();
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(Models.GROUP)
@@ -131,6 +134,7 @@ public final class RaftEngine {
 
     /** Appends an entry to the log of this member, which is the leader. */
     public void replicate(List<byte[]> commands) {
+        commands.forEach(command -> spare.beforeEntry(command.length));
         Check.that(
                 !node.replicate(new Payload(commands, null)).isCompletedExceptionally(), "MicroRaft refused an entry");
     }
@@ -154,9 +158,10 @@ public final class RaftEngine {
     /** Handles a message from another member's engine. */
     public void receive(String member, RaftMessage message) {
         Endpoint sender = new Endpoint(member);
+        spare.beforeMessageFrom(member);
         switch (message) {
             case RaftMessage.Append append -> node.handle(Models.toLibrary(sender, append));
-            case RaftMessage.Accepted accepted -> node.handle(Models.toLibrary(sender, accepted));
+            case RaftMessage.Accepted accepted -> accepted(member, accepted);
             case RaftMessage.Canvass canvass -> node.handle(Models.toLibrary(sender, canvass));
             case RaftMessage.Vote vote -> counted(sender, vote);
             case RaftMessage.Rejected rejected -> executor.execute(() -> rejected(sender, rejected));
@@ -200,6 +205,33 @@ public final class RaftEngine {
             graceUntil = 0;
             clock.skip(tuning.failureTimeout());
         }
+    }
+
+    private void accepted(String member, RaftMessage.Accepted accepted) {
+        Runnable take = () -> node.handle(Models.toLibrary(new Endpoint(member), accepted));
+        if (tuning.restsSpare() && isSpare(member, accepted.index())) {
+            spare.offer(member, take);
+        } else {
+            take.run();
+        }
+    }
+
+    /** Whether the member has the whole log, as all the others had before it. */
+    private boolean isSpare(String member, long index) {
+        LeaderState leading = state.leaderState();
+        if (leading == null
+                || others.size() < 2
+                || index != state.commitIndex()
+                || index != ledger.last().index()) {
+            return false;
+        }
+        for (String other : others) {
+            if (!other.equals(member)
+                    && leading.getFollowerState(new Endpoint(other)).matchIndex() < index) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void resend(Endpoint member) {
@@ -275,6 +307,7 @@ public final class RaftEngine {
             syncing = last;
             ledger.whenDurable(() -> executor.execute(() -> synced(last)));
         }
+        spare.onProgress(last.index(), state.commitIndex());
         host.onProgress();
     }
 
