@@ -9,7 +9,7 @@ import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.delivery.Backlog;
 import io.freshet.mirror.delivery.Subscriber;
-import io.freshet.mirror.follow.Pins;
+import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.mirror.follow.ShardFeeds;
 import io.freshet.mirror.follow.WarmUp;
 import io.freshet.plan.Catalog;
@@ -26,24 +26,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Carries calls from any thread onto the mirror's loop. */
+/** Carries calls from any thread onto the mirror's loops. */
 final class LoopMirror implements Mirror {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
+    private final MirrorLoops loops;
+
+    /** The first of them, which also does what belongs to no view. */
     private final Env env;
+
     private final Backlog backlog;
-    private final Pins pins = new Pins();
-    private final ShardFeeds feeds;
     private @Nullable StoreInspector inspector;
 
-    LoopMirror(Env env) {
-        this.env = env;
+    LoopMirror(MirrorLoops loops) {
+        this.loops = loops;
+        this.env = loops.all().getFirst().env();
         this.backlog = new Backlog(env.config().get(ClusterSetting.MIRROR_BACKLOG_BYTES));
-        this.feeds = new ShardFeeds(env, pins);
-        env.execute(() -> {
-            feeds.start();
-            inspector = new StoreInspector(env);
-        });
+        env.execute(() -> inspector = new StoreInspector(env));
     }
 
     @Override
@@ -53,29 +52,32 @@ final class LoopMirror implements Mirror {
 
     @Override
     public Pin pin(Moment moment) {
-        env.execute(() -> pins.add(moment));
+        loops.all().forEach(loop -> loop.env().execute(() -> loop.pins().add(moment)));
         return new OpenPin(moment);
     }
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        Subscriber subscriber = new Subscriber(env, request, feeds::of, backlog, onReady);
-        env.execute(subscriber::start);
+        ShardFeeds loop = loops.of(ViewRef.of(request.view()));
+        Subscriber subscriber = new Subscriber(loop.env(), request, loop::of, backlog, onReady);
+        loop.env().execute(subscriber::start);
         return subscriber;
     }
 
     @Override
     public void afterTurn(Runnable task) {
-        if (env.inLoop()) {
-            env.execute(task);
-        } else {
-            task.run();
+        for (ShardFeeds loop : loops.all()) {
+            if (loop.env().inLoop()) {
+                loop.env().execute(task);
+                return;
+            }
         }
+        task.run();
     }
 
     @Override
     public void adopt(Catalog catalog) {
-        env.execute(() -> feeds.adopt(catalog));
+        loops.adopt(catalog);
     }
 
     @Override
@@ -88,7 +90,7 @@ final class LoopMirror implements Mirror {
     @Override
     public CompletableFuture<?> warmUp() {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
-        env.execute(() -> WarmUp.start(env, feeds, () -> done.complete(true)));
+        env.execute(() -> WarmUp.start(env, loops, () -> done.complete(true)));
         return done;
     }
 
@@ -100,9 +102,10 @@ final class LoopMirror implements Mirror {
         } catch (SqlException e) {
             return CompletableFuture.failedFuture(e);
         }
-        Read read = new Read(env, view, condition, filter, top, atLeast, pinned, new CompletableFuture<>());
         ViewRef ref = ViewRef.of(view);
-        env.execute(() -> feeds.of(ref).submit(ref, filter.keyColumns(), read));
+        ShardFeeds loop = loops.of(ref);
+        Read read = new Read(loop.env(), view, condition, filter, top, atLeast, pinned, new CompletableFuture<>());
+        loop.env().execute(() -> loop.of(ref).submit(ref, filter.keyColumns(), read));
         return read.answer();
     }
 
@@ -130,7 +133,7 @@ final class LoopMirror implements Mirror {
         @Override
         public void close() {
             if (!closed.getAndSet(true)) {
-                env.execute(() -> pins.remove(moment));
+                loops.all().forEach(loop -> loop.env().execute(() -> loop.pins().remove(moment)));
             }
         }
     }

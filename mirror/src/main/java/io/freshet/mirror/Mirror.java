@@ -3,6 +3,7 @@ package io.freshet.mirror;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
+import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
@@ -23,9 +24,9 @@ public interface Mirror {
     /** Runs a task once the mirror has finished what it is doing, if it is the caller, and otherwise now. */
     void afterTurn(Runnable task);
 
-    /** Starts a mirror on a loop of its own. */
+    /** Starts a mirror on loops of its own. */
     static Mirror start(Env env) {
-        return new LoopMirror(env.fork("mirror"));
+        return new LoopMirror(new MirrorLoops(env));
     }
 
     /**
@@ -47,7 +48,7 @@ public interface Mirror {
     /**
      * Starts a subscription.
      *
-     * @param onReady called on the mirror's loop when {@link Subscription#poll} has something for the first time, and
+     * @param onReady called on one of the mirror's loops when {@link Subscription#poll} has something for the first time, and
      *     then whenever it has after giving null. It must only hand over to another thread.
      */
     Subscription subscribe(SubscriptionRequest request, Runnable onReady);

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Shares a mirror's memory among its views: half for rows in indexes, a quarter for rows on their way to disk, and a
+ * Shares one loop's part of a mirror's memory among its views: half for rows in indexes, a quarter for rows on their way to disk, and a
  * quarter for recent steps. The biggest views' indexes spill first, and those with most history give up their oldest steps.
  */
 final class MirrorMemory {
@@ -22,13 +22,15 @@ final class MirrorMemory {
     private static final int MEASURED_SHARE = 32;
 
     private final long limitBytes;
+    private final long indexBytes;
     private final Supplier<Stream<FollowedView>> views;
     private final Storage storage;
     private long unmeasuredBytes;
     private long historyBytes;
 
-    MirrorMemory(Env env, Supplier<Stream<FollowedView>> views) {
-        this.limitBytes = env.mapMemoryBytes();
+    MirrorMemory(Env env, int loops, Supplier<Stream<FollowedView>> views) {
+        this.limitBytes = env.mapMemoryBytes() / loops;
+        this.indexBytes = Math.min(env.mapMemoryBytes() / 4, limitBytes / 2);
         this.views = views;
         this.historyBytes = limitBytes / 4;
         this.storage = new Storage(env, () -> limitBytes / 4);
@@ -42,7 +44,7 @@ final class MirrorMemory {
 
     /** The most that one view may keep in indexes. A query over them copies them three times. */
     long indexBytes() {
-        return limitBytes / 4;
+        return indexBytes;
     }
 
     /** The most that one view may keep of its recent steps. */

@@ -11,10 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A feed from each shard of the view store. A view that moves takes its rows, readers and subscribers along. */
+/** One loop's feed from each shard of the view store. A view that moves takes its rows, readers and subscribers along. */
 public final class ShardFeeds {
     private final Env env;
-    private final Pins pins;
+    private final Pins pins = new Pins();
+    private final int loops;
+
+    /** Which loop has each view. All the loops share it. */
+    private final Map<Long, ShardFeeds> owners;
+
     private final Map<Integer, ShardFeed> feeds = new TreeMap<>();
 
     /** A request bound under an older catalog can come after the drop, and the store may never have heard of the view. */
@@ -23,25 +28,36 @@ public final class ShardFeeds {
     private ShardMap map;
     private Catalog catalog = Catalog.empty(List.of());
 
-    public ShardFeeds(Env env, Pins pins) {
+    ShardFeeds(Env env, int loops, Map<Long, ShardFeeds> owners) {
         this.env = env;
-        this.pins = pins;
+        this.loops = loops;
+        this.owners = owners;
         this.map = env.config().shardMap();
     }
 
+    public Env env() {
+        return env;
+    }
+
+    public Pins pins() {
+        return pins;
+    }
+
     /** Connects to the shards. Call it on the loop, before anything else. */
-    public void start() {
+    void start() {
         MirrorMemory memory =
-                new MirrorMemory(env, () -> feeds.values().stream().flatMap(ShardFeed::views));
+                new MirrorMemory(env, loops, () -> feeds.values().stream().flatMap(ShardFeed::views));
         env.onMembership(() -> followMembership(memory));
         followMembership(memory);
     }
 
     public ShardFeed of(ViewRef view) {
+        // Subscribers bring a replaced view's next definition here.
+        owners.putIfAbsent(view.id(), this);
         return Check.notNull(feeds.get(map.home(view.name())), "the feed of a view's shard");
     }
 
-    public void adopt(Catalog next) {
+    void adopt(Catalog next) {
         Catalog before = catalog;
         catalog = next;
         feeds.values().forEach(ShardFeed::onCatalog);
@@ -51,7 +67,8 @@ public final class ShardFeeds {
     }
 
     /** Ends everything that depends on a dropped view, now or later. */
-    public void forget(long view) {
+    private void forget(long view) {
+        owners.remove(view);
         feeds.values().forEach(feed -> feed.forget(view));
     }
 

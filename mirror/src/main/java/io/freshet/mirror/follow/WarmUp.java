@@ -15,8 +15,11 @@ import io.freshet.runtime.net.Protocol;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Has a new gateway follow the views that the next one does, before that one's clients come. Fetching them all at their
@@ -42,23 +45,27 @@ public final class WarmUp {
     record Followed(ViewRef view, int[] columns, List<SqlType> types) {}
 
     private final Env env;
-    private final ShardFeeds feeds;
+    private final MirrorLoops loops;
     private final Runnable onDone;
     private final Queue<Followed> left = new ArrayDeque<>();
     private int fetching;
 
-    private WarmUp(Env env, ShardFeeds feeds, Runnable onDone) {
+    private WarmUp(Env env, MirrorLoops loops, Runnable onDone) {
         this.env = env;
-        this.feeds = feeds;
+        this.loops = loops;
         this.onDone = onDone;
     }
 
     /** Starts to warm up, and to answer the other gateways when they do. */
-    public static void start(Env env, ShardFeeds feeds, Runnable onDone) {
-        Calls.serve(env.network(), PROTOCOL, (_, reply) -> reply.accept(new InUse(feeds.inUse())));
+    public static void start(Env env, MirrorLoops loops, Runnable onDone) {
+        Calls.serve(
+                env.network(),
+                PROTOCOL,
+                (_, reply) -> gather(
+                        loops.all(), new ArrayList<>(), views -> env.execute(() -> reply.accept(new InUse(views)))));
         List<String> gateways = env.config().names(Role.GATEWAY);
         String next = gateways.get((gateways.indexOf(env.self().name()) + 1) % gateways.size());
-        WarmUp warmUp = new WarmUp(env, feeds, onDone);
+        WarmUp warmUp = new WarmUp(env, loops, onDone);
         if (next.equals(env.self().name())) {
             onDone.run();
             return;
@@ -74,13 +81,28 @@ public final class WarmUp {
         });
     }
 
+    /** Visits the loops in turn, and calls back on the last. */
+    private static void gather(List<ShardFeeds> loops, List<Followed> views, Consumer<List<Followed>> then) {
+        if (loops.isEmpty()) {
+            then.accept(views);
+            return;
+        }
+        loops.getFirst().env().execute(() -> {
+            views.addAll(loops.getFirst().inUse());
+            gather(loops.subList(1, loops.size()), views, then);
+        });
+    }
+
     private void proceed() {
         while (fetching < AT_A_TIME && !left.isEmpty()) {
             Followed next = left.remove();
             Fetch fetch = new Fetch();
             fetching++;
             env.schedule(PATIENCE, fetch::end);
-            feeds.of(next.view()).submit(next.view(), new KeyColumns(next.columns(), next.types()), fetch);
+            ShardFeeds loop = loops.of(next.view());
+            loop.env()
+                    .execute(() -> loop.of(next.view())
+                            .submit(next.view(), new KeyColumns(next.columns(), next.types()), fetch));
         }
         if (fetching == 0) {
             onDone.run();
@@ -88,11 +110,10 @@ public final class WarmUp {
     }
 
     private final class Fetch implements Request {
-        private boolean ended;
+        private final AtomicBoolean ended = new AtomicBoolean();
 
         void end() {
-            if (!ended) {
-                ended = true;
+            if (!ended.getAndSet(true)) {
                 env.execute(() -> {
                     fetching--;
                     proceed();
@@ -118,7 +139,7 @@ public final class WarmUp {
 
         @Override
         public boolean isAbandoned() {
-            return ended;
+            return ended.get();
         }
 
         @Override
