@@ -228,7 +228,7 @@ final class Reads {
                                                     FeedRows.format(
                                                             feed,
                                                             encoder,
-                                                            List.of(copy.options(), ColumnDef.types(columns))),
+                                                            List.of(copy.options(), names, ColumnDef.types(columns))),
                                                     session.output))
                                     .thenApply(_ -> new Result.Tag("COPY"));
                         }));
