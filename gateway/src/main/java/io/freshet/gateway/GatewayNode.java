@@ -14,7 +14,7 @@ import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.CancelKeys;
-import io.freshet.gateway.session.CommitLoops;
+import io.freshet.gateway.session.RequestLoops;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.statement.PlannerRehearsal;
 import io.freshet.gateway.statement.Statements;
@@ -32,9 +32,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
+    /** A commit waits for one on its way to the source, and for one on its way back. A read waits only once. */
+    private static final Duration COMMIT_TICK = Duration.ofMillis(3);
+
+    private static final Duration READ_TICK = Duration.ofMillis(8);
 
     private final Mirror mirror;
     private final ControllerClient controller;
@@ -62,14 +67,19 @@ public final class GatewayNode implements Node {
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
         CancelKeys cancelKeys = new CancelKeys();
-        List<SqlServer> forWriters = new ArrayList<>();
-        for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
-            NettyEnv loop = env.fork("commits-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
-            loop.spaceTurns(() -> CommitLoops.spacingNanos(cluster.unansweredWrites()));
-            forWriters.add(new SqlServer(cluster, new Feeds(cluster), users, cancelKeys, tls));
-        }
-        CommitLoops commitLoops = new CommitLoops(env, forWriters);
+        BiFunction<String, Duration, RequestLoops> loops = (name, tick) -> {
+            List<SqlServer> servers = new ArrayList<>();
+            for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
+                NettyEnv loop = env.fork(name + "-" + i);
+                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
+                SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, cancelKeys, tls, tick);
+                loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
+                servers.add(server);
+            }
+            return new RequestLoops(env, servers);
+        };
+        SqlServer.Places places = new SqlServer.Places(
+                loops.apply("commits", COMMIT_TICK)::serverFor, loops.apply("reads", READ_TICK)::serverFor);
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
@@ -77,7 +87,7 @@ public final class GatewayNode implements Node {
             Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
             Feeds feeds = new Feeds(cluster);
             SqlServer server = new SqlServer(cluster, feeds, users, cancelKeys, tls);
-            sql.add(new Listener.Server(loop, channel -> server.serve(channel, commitLoops::serverFor)));
+            sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));
             HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);
             http.add(new Listener.Server(loop, channel -> {
                 tls.ifPresent(encryption -> encryption.start(channel));

@@ -63,6 +63,20 @@ class MovingSessionsTest {
     }
 
     @Test
+    void aFrequentReaderCanStillSubscribe() throws Exception {
+        try (Client client = Client.of(1)) {
+            client.run("CREATE MATERIALIZED VIEW moving_count AS SELECT count(*) FROM orders.moving");
+            long before = moves();
+            for (int i = 0; i < TO_STOP_BEING_ONE; i++) {
+                assertThat(client.value("TABLE moving_count")).isEqualTo("20");
+            }
+            client.run("DECLARE feed CURSOR FOR SUBSCRIBE moving_count");
+            assertThat(client.rows("FETCH 1 FROM feed").getFirst()).endsWith("20");
+            assertThat(moves() - before).isGreaterThanOrEqualTo(2);
+        }
+    }
+
+    @Test
     void aMovedSessionCanBeCancelled() throws SQLException {
         try (Client client = Client.of(1)) {
             becomeWriter(client, 19);
@@ -104,10 +118,14 @@ class MovingSessionsTest {
     }
 
     private static long moves() throws Exception {
+        return counter(1, "freshet_gateway_moves_total");
+    }
+
+    static long counter(int gateway, String name) throws Exception {
         TestCluster cluster = TestCluster.shared();
         String login = URI.create(cluster.url()).getUserInfo();
         URI metrics = URI.create("http://127.0.0.1:"
-                + cluster.status("gateway-1").path("http_port").asInt() + "/metrics");
+                + cluster.status("gateway-" + gateway).path("http_port").asInt() + "/metrics");
         HttpRequest request = HttpRequest.newBuilder(metrics)
                 .header(
                         "Authorization",
@@ -117,7 +135,7 @@ class MovingSessionsTest {
             return http.send(request, HttpResponse.BodyHandlers.ofString())
                     .body()
                     .lines()
-                    .filter(line -> line.startsWith("freshet_gateway_moves_total"))
+                    .filter(line -> line.startsWith(name))
                     .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                     .sum();
         }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.shaded.com.ongres.scram.client.ScramClient;
 import org.postgresql.shaded.com.ongres.scram.common.exception.ScramException;
@@ -27,6 +28,7 @@ final class SqlClient {
     static final String BROKEN = "broken";
 
     private static final Duration WATCH_PERIOD = Duration.ofMillis(50);
+    private static final Pattern ONE_WRITE = Pattern.compile("(INSERT|UPDATE|DELETE) [^;]*");
     private static final int PROTOCOL_VERSION = 3 << 16;
     private static final int[] TIMEOUTS_MILLIS = {0, 0, 3, 100, 700};
 
@@ -90,6 +92,13 @@ final class SqlClient {
 
     /** Sends a query, after logging in if there is no connection. */
     void query(String sql, Consumer<Answer> callback) {
+        if (connection != null
+                && home == null
+                && ONE_WRITE.matcher(sql).matches()
+                && sim.random().nextBoolean()) {
+            runPrepared(connection, sql, callback);
+            return;
+        }
         if (connection != null) {
             connection.request(message('Q', sql + "\0"), callback);
             return;
@@ -101,6 +110,20 @@ final class SqlClient {
             } else {
                 hangUp();
                 callback.accept(new Answer("08001", login.message(), null));
+            }
+        });
+    }
+
+    /** Takes the gateway's short path for prepared writes. */
+    private void runPrepared(Connection open, String sql, Consumer<Answer> callback) {
+        open.socket.send(message('P', "\0" + sql + "\0\0\0"));
+        open.request(message('S', ""), parsed -> {
+            if (parsed.succeeded()) {
+                open.socket.send(message('B', "\0".repeat(8)));
+                open.socket.send(message('E', "\0".repeat(5)));
+                open.request(message('S', ""), callback);
+            } else {
+                callback.accept(parsed);
             }
         });
     }

@@ -124,6 +124,11 @@ public final class Job {
         return committed;
     }
 
+    /** Why the job has been cancelled, or null if it has not. */
+    public @Nullable SqlError cancellation() {
+        return cancelled;
+    }
+
     /** Throws if the job has been cancelled. */
     public void checkpoint() {
         SqlError reason = cancelled;

@@ -54,7 +54,7 @@ public final class Pace {
         }
     }
 
-    boolean isLimited() {
+    public boolean isLimited() {
         return rowsPerSecond != UNLIMITED;
     }
 

@@ -28,6 +28,7 @@ public final class Output {
     private final Function<ByteBuf, Object> framing;
     private final Signal writable = new Signal();
     private @Nullable ByteBuf buffer;
+    private @Nullable PlainSocket socket;
     private long flushes;
     private boolean holding;
 
@@ -42,6 +43,11 @@ public final class Output {
     public Output(Channel channel, Function<ByteBuf, Object> framing) {
         this.channel = channel;
         this.framing = framing;
+    }
+
+    /** Says that the bytes need no framing, and that TLS has begun if it ever will. */
+    public void sendDirectlyIfPlain() {
+        socket = PlainSocket.of(channel);
     }
 
     /** The buffer to append to. It is valid until the next flush. */
@@ -93,7 +99,8 @@ public final class Output {
 
     private ByteBuf buffer(int capacity) {
         if (buffer == null) {
-            buffer = channel.alloc().ioBuffer(capacity);
+            ByteBuf spare = socket == null ? null : PlainSocket.takeSpare();
+            buffer = spare != null ? spare : channel.alloc().ioBuffer(capacity);
         }
         return buffer;
     }
@@ -118,7 +125,9 @@ public final class Output {
         if (full != null) {
             flushes++;
             holding = false;
-            var _ = channel.writeAndFlush(framing.apply(full), channel.voidPromise());
+            if (socket == null || !socket.send(full)) {
+                var _ = channel.writeAndFlush(framing.apply(full), channel.voidPromise());
+            }
             releaseIfSent();
         }
     }

@@ -20,8 +20,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated client's connection: takes its messages in order, and recovers from errors as the protocol says. */
@@ -38,7 +38,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
             "Nothing that was sent after the last answer has been run. Connect to another gateway.");
 
     private final SqlServer home;
-    private final IntFunction<SqlServer> writers;
+    private final SqlServer.Places places;
     private final Channel channel;
     private final CancelKeys.Key key;
 
@@ -47,6 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     private SimpleProtocol simple;
     private ExtendedProtocol extended;
+    private PreparedCommit quick;
 
     /** Owns the waits between messages. Cancelling it ends the session. */
     private Job life;
@@ -58,15 +59,11 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private @Nullable SqlServer destination;
 
     Connection(
-            SqlServer server,
-            IntFunction<SqlServer> writers,
-            Channel channel,
-            Output output,
-            User user,
-            Settings settings) {
+            SqlServer server, SqlServer.Places places, Channel channel, Output output, User user, Settings settings) {
         this.home = server;
-        this.writers = writers;
+        this.places = places;
         this.channel = channel;
+        output.sendDirectlyIfPlain();
         key = server.cancelKeys().newKey();
         settle(new Session(server, new Inbox(channel), output, user, settings, key.processId()));
     }
@@ -90,6 +87,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         StatementRunner runner = new StatementRunner(here);
         simple = new SimpleProtocol(here, runner);
         extended = new ExtendedProtocol(here, runner);
+        quick = new PreparedCommit(here, this::afterQuickCommit);
         life = new Job(here.cluster.env());
     }
 
@@ -123,11 +121,20 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
                 () -> end(null));
     }
 
-    @SuppressWarnings("ReferenceEquality") // Comparing their parts would only take longer.
     private boolean wantsToMove() {
-        SqlServer wanted = session.habit.isWriter() ? writers.apply(key.processId()) : home;
-        destination = wanted != session.server && isAtRest() ? wanted : null;
+        destination = isAtRest() ? betterServer() : null;
         return destination != null;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing their parts would only take longer.
+    private @Nullable SqlServer betterServer() {
+        SqlServer wanted = home;
+        if (session.habit.isWriter()) {
+            wanted = places.writers().apply(key.processId());
+        } else if (session.habit.isReader()) {
+            wanted = places.readers().apply(key.processId());
+        }
+        return wanted != session.server ? wanted : null;
     }
 
     /** Whether the session could move or end now, and leave nothing half done. */
@@ -137,7 +144,15 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     private CompletableFuture<Boolean> next() {
         life.checkpoint();
+        SqlError failure = quick.takeFailure();
+        if (failure != null) {
+            return recover(failure.toException(), true).thenCompose(_ -> proceed());
+        }
         Frontend.Request request = session.inbox.poll();
+        if (request != null && session.habit.endsReading(request) && wantsToMove()) {
+            session.inbox.putBack(List.of(request));
+            return Futures.stop();
+        }
         if (request == null && Listener.isDismissed(channel) && isAtRest()) {
             throw DISMISSED.toException();
         }
@@ -265,8 +280,25 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        session.inbox.announce();
+        if (!quick.isRunning() && !startsQuickCommit()) {
+            session.inbox.announce();
+        }
         session.presence.watch();
+    }
+
+    /** The loop of requests sleeps through such a commit, unless there is more for it to do afterwards. */
+    private boolean startsQuickCommit() {
+        return session.isAwaitingRequest() && isAtRest() && quick.tryStart();
+    }
+
+    private void afterQuickCommit(boolean succeeded) {
+        boolean maySleepOn = succeeded
+                && (session.inbox.isEmpty()
+                        ? !Listener.isDismissed(channel) && betterServer() == null
+                        : startsQuickCommit());
+        if (!maySleepOn) {
+            session.inbox.wake();
+        }
     }
 
     @Override

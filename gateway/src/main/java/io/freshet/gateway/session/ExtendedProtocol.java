@@ -101,16 +101,7 @@ final class ExtendedProtocol {
             throw violation("bind message has the wrong number of result formats");
         }
         String zone = session.settings.zone();
-        return job.compute(Inbox.weight(message) > LIGHT_PARAMETER_BYTES, () -> {
-                    List<Datum> parameters = new ArrayList<>(supplied);
-                    for (int i = 0; i < supplied; i++) {
-                        parameters.add(decode(
-                                types.get(i).inZone(zone),
-                                message.values().get(i),
-                                message.parameterFormats().binary(i)));
-                    }
-                    return parameters;
-                })
+        return job.compute(Inbox.weight(message) > LIGHT_PARAMETER_BYTES, () -> decode(message, types, zone))
                 .thenCompose(parameters -> open(job, message, statement, parameters));
     }
 
@@ -153,6 +144,18 @@ final class ExtendedProtocol {
             }
             return result;
         });
+    }
+
+    /** The values of a Bind that has one for each type. */
+    static List<Datum> decode(Frontend.Bind message, List<SqlType> types, @Nullable String zone) {
+        List<Datum> parameters = new ArrayList<>(types.size());
+        for (int i = 0; i < types.size(); i++) {
+            parameters.add(decode(
+                    types.get(i).inZone(zone),
+                    message.values().get(i),
+                    message.parameterFormats().binary(i)));
+        }
+        return parameters;
     }
 
     private static Datum decode(SqlType type, byte @Nullable [] value, boolean binary) {

@@ -29,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a connection from its first byte through authentication, and then hands it to a {@link Connection}. */
@@ -39,7 +38,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private static final String PROTOCOL_OPTION = "_pq_.";
 
     private final SqlServer server;
-    private final IntFunction<SqlServer> writers;
+    private final SqlServer.Places places;
     private final FrontendDecoder decoder;
     private final Channel channel;
     private final Output output;
@@ -53,9 +52,9 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private boolean encrypted;
     private boolean finished;
 
-    Handshake(SqlServer server, IntFunction<SqlServer> writers, FrontendDecoder decoder, Channel channel) {
+    Handshake(SqlServer server, SqlServer.Places places, FrontendDecoder decoder, Channel channel) {
         this.server = server;
-        this.writers = writers;
+        this.places = places;
         this.decoder = decoder;
         this.channel = channel;
         this.output = new Output(channel);
@@ -161,7 +160,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         server.users().checkUnchanged(server.cluster().catalog(), account);
         Backend.authenticated(output.buffer(), outcome);
         Connection connection =
-                new Connection(server, writers, channel, output, account.user(), settings(account.user()));
+                new Connection(server, places, channel, output, account.user(), settings(account.user()));
         deadline.cancel();
         decoder.authenticated();
         channel.pipeline().replace(this, "session", connection);

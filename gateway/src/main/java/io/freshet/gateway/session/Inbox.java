@@ -9,6 +9,7 @@ import io.freshet.gateway.wire.FrontendDecoder;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -58,6 +59,24 @@ final class Inbox {
         }
     }
 
+    /** Wakes the reader even if nothing has arrived. */
+    void wake() {
+        arrived.fire();
+    }
+
+    boolean isAwaited() {
+        return arrived.isAwaited();
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Goes through the messages without taking them. */
+    Iterator<Frontend.Request> lookAhead() {
+        return waiting.iterator();
+    }
+
     Frontend.@Nullable Request poll() {
         Frontend.Request request = waiting.poll();
         if (request != null) {
@@ -91,6 +110,10 @@ final class Inbox {
 
     Stream<Frontend.Request> upToSync() {
         return waiting.stream().takeWhile(request -> !(request instanceof Frontend.Sync));
+    }
+
+    boolean nextIsBind() {
+        return waiting.peek() instanceof Frontend.Bind;
     }
 
     boolean nextIsSync() {

@@ -55,13 +55,22 @@ final class Presence implements CommitGuard {
 
     @Override
     public CompletableFuture<Done> pass(Job job, Supplier<CompletableFuture<Done>> commit) {
-        return line.mayHideAClose() ? confirm(job).thenCompose(_ -> watched(commit)) : watched(commit);
+        return isEvident() ? watched(commit) : confirm(job).thenCompose(_ -> watched(commit));
+    }
+
+    /** Whether a commit may start with no probe. */
+    boolean isEvident() {
+        return !line.mayHideAClose();
+    }
+
+    void setCommitting(boolean isCommitting) {
+        committing = isCommitting;
+        watch();
     }
 
     private CompletableFuture<Done> watched(Supplier<CompletableFuture<Done>> commit) {
-        committing = true;
-        watch();
-        return Futures.andFinally(Futures.attempt(commit), () -> committing = false);
+        setCommitting(true);
+        return Futures.andFinally(Futures.attempt(commit), () -> setCommitting(false));
     }
 
     /** Call it when input has arrived. A commit that is under way is cancelled if the client turns out to have gone. */

@@ -101,12 +101,8 @@ final class Session {
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */
     <T> CompletableFuture<T> step(Function<Job, CompletableFuture<T>> work) {
-        Job job = new Job(cluster.env());
         long timeout = settings.statementTimeoutMillis();
-        running = job;
-        if (ended != null) {
-            job.cancel(ended);
-        }
+        Job job = begin();
         CompletableFuture<T> result = Futures.attempt(() -> work.apply(job)).exceptionallyCompose(failure -> {
             job.failed();
             return CompletableFuture.failedFuture(job.hasCommitted() ? afterCommit(failure) : failure);
@@ -115,13 +111,31 @@ final class Session {
             finish(job);
             return result;
         }
-        Timer timer = timeout == 0
-                ? () -> {}
-                : cluster.env().schedule(Duration.ofMillis(timeout), () -> job.cancel(TIMED_OUT));
+        Timer timer = limit(job, timeout);
         return Futures.andFinally(result, () -> {
             timer.cancel();
             finish(job);
         });
+    }
+
+    /** Starts the job that a cancel request or the session's end stops, until it is {@linkplain #finish finished}. */
+    Job begin() {
+        Job job = new Job(cluster.env());
+        running = job;
+        if (ended != null) {
+            job.cancel(ended);
+        }
+        return job;
+    }
+
+    Timer limit(Job job, long timeoutMillis) {
+        return timeoutMillis == 0
+                ? () -> {}
+                : cluster.env().schedule(Duration.ofMillis(timeoutMillis), () -> job.cancel(TIMED_OUT));
+    }
+
+    boolean isAwaitingRequest() {
+        return running == null && ended == null && inbox.isAwaited();
     }
 
     /** Any other error would tell the client that nothing was committed. */
@@ -133,7 +147,7 @@ final class Session {
     }
 
     /** A statement that fails may leave other waits of its own behind. */
-    private void finish(Job job) {
+    void finish(Job job) {
         running = null;
         job.cancel(FINISHED);
     }
@@ -182,6 +196,7 @@ final class Session {
         transactions.expectRerun(0);
         settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
         Backend.readyForQuery(output.buffer(), transactions.status());
+        server.ticks().note(caller.processId());
         if (!transactions.inBlock()) {
             habit.endTransaction();
         }

@@ -7,8 +7,10 @@ import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.wire.FrontendDecoder;
+import io.freshet.runtime.Ticks;
 import io.freshet.runtime.config.ClusterSetting;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -19,29 +21,40 @@ public record SqlServer(
         Statements statements,
         Users users,
         CancelKeys cancelKeys,
-        Optional<ClientTls> tls) {
+        Optional<ClientTls> tls,
+        Ticks ticks) {
+    /** Where a frequent writer and a frequent reader belong just now, given a number of their own. */
+    public record Places(IntFunction<SqlServer> writers, IntFunction<SqlServer> readers) {}
+
+    /** A server that takes each request at once. */
     public SqlServer(Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys, Optional<ClientTls> tls) {
+        this(cluster, feeds, users, cancelKeys, tls, Duration.ZERO);
+    }
+
+    public SqlServer(
+            Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys, Optional<ClientTls> tls, Duration tick) {
         this(
                 cluster,
                 feeds,
                 new Statements(
-                        Math.toIntExact(2 * cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
+                        Math.toIntExact(3 * cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
                         SystemCatalog.OBJECTS,
                         cluster.meters(),
                         cluster.env().random()),
                 users,
                 cancelKeys,
-                tls);
+                tls,
+                new Ticks(tick, cluster.env().nanoTime()));
     }
 
     /** Takes a new connection, and keeps it. */
     public void serve(Channel channel) {
-        serve(channel, _ -> this);
+        serve(channel, new Places(_ -> this, _ -> this));
     }
 
-    /** Takes a new connection. While it is a writer it is served where {@code writers} says, given a number of its own. */
-    public void serve(Channel channel, IntFunction<SqlServer> writers) {
+    /** Takes a new connection, which moves to one of the places while it sends many requests. */
+    public void serve(Channel channel, Places places) {
         FrontendDecoder decoder = new FrontendDecoder();
-        channel.pipeline().addLast(decoder, new Handshake(this, writers, decoder, channel));
+        channel.pipeline().addLast(decoder, new Handshake(this, places, decoder, channel));
     }
 }

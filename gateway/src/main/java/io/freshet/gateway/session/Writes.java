@@ -143,7 +143,7 @@ final class Writes {
         return count;
     }
 
-    private static String command(Write write) {
+    static String command(Write write) {
         return switch (write) {
             case Write.Returning returning -> command(returning.write());
             case Write.Insert _, Write.Upsert _ -> "INSERT";
@@ -153,7 +153,7 @@ final class Writes {
         };
     }
 
-    private static String tag(Write write, long count) {
+    static String tag(Write write, long count) {
         String command = command(write);
         return switch (command) {
             case "INSERT" -> "INSERT 0 " + count;

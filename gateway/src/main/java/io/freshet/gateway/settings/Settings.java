@@ -138,6 +138,10 @@ public final class Settings implements AutoCloseable {
         }
     }
 
+    public void recordCommit(String source, long position) {
+        record(Setting.LAST_COMMIT, source + ":" + position);
+    }
+
     /** What takes the settings back to where they stand now, within this transaction. */
     public Runnable undo() {
         Map<String, String> pendingNow = pending;

@@ -45,7 +45,12 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
     }
 
     public boolean takesAnEnum() {
-        return parameters.stream().anyMatch(Shape::isEnum);
+        for (SqlType parameter : parameters) {
+            if (isEnum(parameter)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** With the labels that the enums among its parameters have in a later shape. A declared one may have been renamed, too. */

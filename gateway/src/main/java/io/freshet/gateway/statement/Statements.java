@@ -6,6 +6,7 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
@@ -154,7 +155,28 @@ public final class Statements {
         return plan(job, statement, transaction, running.catalog(), zone, running.literalZone());
     }
 
+    /** What {@link #plan} would give outside a transaction, if that takes no planning. */
+    public static @Nullable Planned readyPlan(
+            CachedStatement statement, Catalog catalog, User user, @Nullable String zone) {
+        return readyPlan(statement, catalog, user, zone, statement.literalZone(zone));
+    }
+
     @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
+    private static @Nullable Planned readyPlan(
+            CachedStatement statement,
+            Catalog catalog,
+            User user,
+            @Nullable String zone,
+            @Nullable String literalZone) {
+        Planned known = statement.planned();
+        return known != null
+                        && known.catalog() == catalog
+                        && Objects.equals(known.zone(), zone)
+                        && Objects.equals(known.literalZone(), literalZone)
+                ? known.allowedFor(user)
+                : null;
+    }
+
     private CompletableFuture<Planned> plan(
             Job job,
             CachedStatement statement,
@@ -162,12 +184,9 @@ public final class Statements {
             Catalog catalog,
             @Nullable String zone,
             @Nullable String literalZone) {
-        Planned known = statement.planned();
-        if (known != null
-                && known.catalog() == catalog
-                && Objects.equals(known.zone(), zone)
-                && Objects.equals(known.literalZone(), literalZone)) {
-            return CompletableFuture.completedFuture(known.allowedFor(transaction.user()));
+        Planned known = readyPlan(statement, catalog, transaction.user(), zone, literalZone);
+        if (known != null) {
+            return CompletableFuture.completedFuture(known);
         }
         if (statement.isDefinition()) {
             transaction.user().checkSuperuser(catalog, "change the catalog");

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Turns the errors that sources give one transaction into those that its client should get. */
-final class Refusals {
+public final class Refusals {
     private static final String CONSTRAINT_CLASS = "23";
     private static final SqlError LOST_KEY = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
@@ -44,18 +44,27 @@ final class Refusals {
         return overtaken;
     }
 
+    /** Whether a source's error says that DDL has overtaken a plan. */
+    public static boolean meansOvertaken(SqlError error) {
+        return error.state() == SqlState.UNDEFINED_TABLE || error.state() == SqlState.UNDEFINED_COLUMN;
+    }
+
+    /** The error for a user who may not read a table that the transaction writes. */
+    public static SqlError withoutRows(SqlError error) {
+        return error.state().code().startsWith(CONSTRAINT_CLASS) ? new SqlError(error.state(), error.message()) : error;
+    }
+
     CompletableFuture<TransactionResult> explain(Job job, TransactionResult result) {
         if (result instanceof TransactionResult.Failed(List<Effect> effects, SqlError error)) {
-            if (error.state() == SqlState.UNDEFINED_TABLE || error.state() == SqlState.UNDEFINED_COLUMN) {
+            if (meansOvertaken(error)) {
                 overtaken = true;
                 return afterDdl(job, error).thenApply(explained -> new TransactionResult.Failed(effects, explained));
             }
             if (isPastFirstStatement && LostKey.isMarked(error)) {
                 return CompletableFuture.completedFuture(new TransactionResult.Failed(effects, LOST_KEY));
             }
-            if (hidesRows && error.state().code().startsWith(CONSTRAINT_CLASS)) {
-                return CompletableFuture.completedFuture(
-                        new TransactionResult.Failed(effects, new SqlError(error.state(), error.message())));
+            if (hidesRows) {
+                return CompletableFuture.completedFuture(new TransactionResult.Failed(effects, withoutRows(error)));
             }
         }
         return CompletableFuture.completedFuture(result);

@@ -198,6 +198,16 @@ public final class Transaction implements ReadScope {
     }
 
     public void checkWritable(String command) {
+        checkWritable(readOnly, command);
+    }
+
+    /** Fails unless a transaction in this mode may write to the table, privileges apart. */
+    public static void checkWrite(boolean readOnly, TableDef table, String command, Catalog catalog) {
+        checkWritable(readOnly, command);
+        Definitions.checkOwn(table, catalog);
+    }
+
+    private static void checkWritable(boolean readOnly, String command) {
         if (readOnly) {
             throw new SqlException(
                     SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " in a read-only transaction");
@@ -212,8 +222,7 @@ public final class Transaction implements ReadScope {
 
     /** Gets ready to write to a table, if this transaction may. */
     public SourceWork write(TableDef table, String command) {
-        checkWritable(command);
-        Definitions.checkOwn(table, cluster.catalog());
+        checkWrite(readOnly, table, command, cluster.catalog());
         sources.claim(table.source());
         if (!user.mayRead(catalog(), table.id())) {
             sources.hideRowsInErrors();
@@ -383,8 +392,7 @@ public final class Transaction implements ReadScope {
                 .thenCompose(_ -> sources.commit(job, !explicit, source == null ? null : id))
                 .thenCompose(position -> (source == null ? commitAtController(job) : Futures.done()).thenApply(done -> {
                     if (position != TransactionResult.NO_POSITION) {
-                        settings.record(
-                                Setting.LAST_COMMIT, Check.notNull(sources.target(), "the source") + ":" + position);
+                        settings.recordCommit(Check.notNull(sources.target(), "the source"), position);
                     }
                     return done;
                 }))

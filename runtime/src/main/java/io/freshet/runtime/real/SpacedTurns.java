@@ -6,10 +6,12 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a loop's looks at its sockets apart, so that each turn finds several messages. Being woken for a message costs
  * both ends more than handling it does. The pause is spent away from the sockets, where no sender has to wake the loop.
+ * A timer or a task from another thread ends it, so work that takes many of those is no slower.
  */
 final class SpacedTurns implements IoHandler {
     /** A shorter pause would cost as much as it saves. */
@@ -17,6 +19,7 @@ final class SpacedTurns implements IoHandler {
 
     private final IoHandler sockets;
     private final LongSupplier spacingNanos;
+    private volatile @Nullable Thread pausing;
     private long lookedAt = System.nanoTime();
 
     SpacedTurns(IoHandler sockets, LongSupplier spacingNanos) {
@@ -29,8 +32,12 @@ final class SpacedTurns implements IoHandler {
         long spacing = spacingNanos.getAsLong();
         if (spacing >= LEAST_PAUSE_NANOS) {
             long pause = lookedAt + spacing - System.nanoTime();
-            if (pause >= LEAST_PAUSE_NANOS && context.canBlock()) {
-                LockSupport.parkNanos(pause);
+            if (pause >= LEAST_PAUSE_NANOS) {
+                pausing = Thread.currentThread();
+                if (context.canBlock()) {
+                    LockSupport.parkNanos(Math.min(pause, context.delayNanos(System.nanoTime())));
+                }
+                pausing = null;
             }
             lookedAt = System.nanoTime();
         }
@@ -59,6 +66,7 @@ final class SpacedTurns implements IoHandler {
 
     @Override
     public void wakeup() {
+        LockSupport.unpark(pausing);
         sockets.wakeup();
     }
 

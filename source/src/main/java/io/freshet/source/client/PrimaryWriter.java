@@ -24,7 +24,7 @@ public final class PrimaryWriter implements SourceWriter {
     private static final long RECEIPT_BYTES = 1 << 20;
 
     private final Env env;
-    private final StatementSlots slots = new StatementSlots();
+    final StatementSlots slots = new StatementSlots();
     private final LeaderWriter<WriterProtocol.Request, WriterProtocol.Reply> primary;
     private long nextNumber;
     private long receiptBytes;

@@ -68,7 +68,7 @@ record Recorded(
         return statement() == statementOf(other);
     }
 
-    private static Object statementOf(Operation operation) {
+    static Object statementOf(Operation operation) {
         return switch (operation) {
             case Operation.Change change -> change.write();
             case Operation.Load load -> load.restored() ? load : load.table();

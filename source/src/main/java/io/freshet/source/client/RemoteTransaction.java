@@ -334,7 +334,7 @@ final class RemoteTransaction implements Transaction {
                 break;
             }
             for (Operation operation : call.operations()) {
-                bytes += Recorded.append(steps, Recorded.of(operation, Recorded.last(steps), null, null));
+                bytes += Recorded.append(steps, writer.slots.record(operation, Recorded.last(steps)));
             }
             callsInFlight++;
             commits = call.commits();

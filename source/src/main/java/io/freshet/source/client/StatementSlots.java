@@ -16,14 +16,24 @@ final class StatementSlots {
     private static final int MAX_BYTES = 1 << 20;
     private static final byte[] NO_PARAMETERS = {};
 
+    private record Slot(int number, long statementBytes) {}
+
     /** It is never iterated. */
-    private final IdentityHashMap<Object, Integer> slots = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Slot> slots = new IdentityHashMap<>();
 
     private long bytes;
 
     void clear() {
         slots.clear();
         bytes = 0;
+    }
+
+    /** A new step. Weighing a statement walks all of it, so that of a slot is not weighed again. */
+    Recorded record(Operation operation, @Nullable Recorded previous) {
+        Slot known = slots.get(Recorded.statementOf(operation));
+        return known == null
+                ? Recorded.of(operation, previous, null, null)
+                : new Recorded(operation, known.statementBytes, null, null);
     }
 
     /** The steps for the next message of the session. */
@@ -44,8 +54,8 @@ final class StatementSlots {
         if (step.repeats(previous)) {
             return step(WriterProtocol.NO_SLOT, null, step);
         }
-        Integer known = slots.get(step.statement());
-        return known != null ? step(known, null, step) : step(newSlot(step), templateOf(step.operation()), step);
+        Slot known = slots.get(step.statement());
+        return known != null ? step(known.number, null, step) : step(newSlot(step), templateOf(step.operation()), step);
     }
 
     private int newSlot(Recorded step) {
@@ -56,7 +66,7 @@ final class StatementSlots {
             clear();
         }
         bytes += step.statementBytes();
-        slots.put(step.statement(), slots.size());
+        slots.put(step.statement(), new Slot(slots.size(), step.statementBytes()));
         return slots.size() - 1;
     }
 

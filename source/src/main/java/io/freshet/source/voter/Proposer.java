@@ -4,6 +4,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.Heap;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Ticks;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.source.log.Changes;
@@ -32,6 +33,7 @@ final class Proposer {
     private final Database database;
     private final Acknowledgements acknowledgements;
     private final long busyIntervalNanos;
+    private final Ticks ticks;
 
     private final RowBuilder changes = new RowBuilder();
     private final IntArrayList ends = new IntArrayList();
@@ -53,6 +55,7 @@ final class Proposer {
         this.database = database;
         this.acknowledgements = acknowledgements;
         this.busyIntervalNanos = env.config().get(ClusterSetting.SOURCE_BATCH).toNanos();
+        this.ticks = new Ticks(Duration.ofNanos(2 * busyIntervalNanos), env.nanoTime());
         this.head = database.point().head();
         this.nextFlushNanos = env.nanoTime();
     }
@@ -73,6 +76,8 @@ final class Proposer {
 
     /** Gives the next position to a transaction whose changes the caller has made in the tables. */
     long append(RowBuilder transaction, Receipt receipt) {
+        // One that comes while another is unanswered is not that one's client's.
+        ticks.note(ends.isEmpty() && uncommitted.isEmpty() ? 0 : head + 1);
         changes.addEncoded(transaction.data(), 0, transaction.length());
         ends.add(changes.length());
         receipts.add(receipt);
@@ -202,7 +207,7 @@ final class Proposer {
         receiptBytes = 0;
         uncommitted.add(batch.changes());
         propose(batch, () -> {
-            nextFlushNanos = flushedNanos + spacingAfter(batch);
+            nextFlushNanos = flushedNanos + Math.max(spacingAfter(batch), ticks.nanos(env.nanoTime()));
             confirm(flushed);
         });
     }

@@ -1,15 +1,16 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.cluster.Cluster;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The loops that serve writers, apart from subscribers. Only as many are used as the load needs, since commits that
- * share a loop share its wake-ups and its messages to the primaries.
+ * The loops that serve frequent writers, or frequent readers, apart from subscribers. Only as many are used as the load needs,
+ * since requests that share a loop share its wake-ups and its messages to other nodes.
  */
-public final class CommitLoops {
+public final class RequestLoops {
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final double BUSY_SHARE = 0.7;
     private static final double ROOMY_SHARE = 0.55;
@@ -31,7 +32,7 @@ public final class CommitLoops {
     private int roomyPeriods;
 
     /** Starts to watch the servers' load, from {@code env}. */
-    public CommitLoops(Env env, List<SqlServer> servers) {
+    public RequestLoops(Env env, List<SqlServer> servers) {
         this.servers = List.copyOf(servers);
         this.cpuNanos = new AtomicLongArray(servers.size());
         this.judgedAt = env.nanoTime();
@@ -41,9 +42,12 @@ public final class CommitLoops {
         });
     }
 
-    /** How far apart the turns of a loop with this many unanswered requests should be. */
-    public static long spacingNanos(int unanswered) {
-        return Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * unanswered);
+    /** How far apart the turns of a server's loop should be. Ask on that loop. */
+    public static long spacingNanos(SqlServer server) {
+        Cluster cluster = server.cluster();
+        return Math.max(
+                server.ticks().nanos(cluster.env().nanoTime()),
+                Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * cluster.unansweredWrites()));
     }
 
     /** Where the session with this number belongs just now. Any thread may ask. */

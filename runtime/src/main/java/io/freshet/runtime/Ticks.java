@@ -1,0 +1,87 @@
+package io.freshet.runtime;
+
+import java.time.Duration;
+
+/**
+ * Decides whether requests wait for a tick, so that they share a wake-up, a message or a sync. That is nearly free for clients
+ * that come at their own pace, but slows those that send a request only once they have the last one's answer. The two can't be told
+ * apart in advance. So this measures the rate without ticks, tries them, and keeps them for as long as the rate holds up.
+ * One client alone never waits. {@code journal/ticks.md} has the measurements.
+ */
+public final class Ticks {
+    private static final long WINDOW_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** A rate that has halved shows sooner. */
+    private static final long SHORT_WINDOW_NANOS = WINDOW_NANOS / 4;
+
+    /** After so many windows the rate without ticks is measured again. */
+    private static final int WINDOWS_PER_TRIAL = 50;
+
+    private static final int WINDOWS_OF_PROOF = 4;
+    private static final long FIRST_REST_NANOS = WINDOW_NANOS;
+    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(13).toNanos();
+    private static final double KEPT_SHARE = 0.9;
+
+    private final long tickNanos;
+    private long windowStart;
+    private int requests;
+    private int changesOfClient;
+    private long lastClient;
+
+    /** How many requests a window had without ticks, or 0 while there are none. */
+    private double freeRequests;
+
+    private int windows;
+    private long restNanos = FIRST_REST_NANOS;
+    private long restUntil;
+
+    public Ticks(Duration tick, long nowNanos) {
+        this.tickNanos = tick.toNanos();
+        this.windowStart = nowNanos;
+        this.restUntil = nowNanos;
+    }
+
+    /** Counts a request. Those that follow each other's answers must name the same client. */
+    public void note(long client) {
+        requests++;
+        changesOfClient += client == lastClient ? 0 : 1;
+        lastClient = client;
+    }
+
+    /** The length of a tick, or 0 if requests are to be served at once. */
+    public long nanos(long nowNanos) {
+        long elapsed = nowNanos - windowStart;
+        if (elapsed >= SHORT_WINDOW_NANOS) {
+            double perWindow = (double) requests * WINDOW_NANOS / elapsed;
+            if (elapsed >= WINDOW_NANOS || perWindow < freeRequests / 2) {
+                freeRequests = freeRequests == 0 ? tryTicks(nowNanos, perWindow) : judgeTicks(nowNanos, perWindow);
+                windowStart = nowNanos;
+                requests = 0;
+                changesOfClient = 0;
+            }
+        }
+        return freeRequests == 0 ? 0 : tickNanos;
+    }
+
+    private double tryTicks(long nowNanos, double perWindow) {
+        windows = 0;
+        boolean wouldShare = perWindow * tickNanos / WINDOW_NANOS >= 2 && changesOfClient > requests / 4;
+        return wouldShare && nowNanos - restUntil >= 0 ? perWindow : 0;
+    }
+
+    private double judgeTicks(long nowNanos, double perWindow) {
+        // Two standard deviations of the difference of two Poisson counts.
+        double chance = 2 * Math.sqrt(2 * freeRequests);
+        if (perWindow < Math.max(freeRequests / 2, KEPT_SHARE * freeRequests - chance)) {
+            restUntil = nowNanos + restNanos;
+            restNanos = Math.min(LONGEST_REST_NANOS, 4 * restNanos);
+            return 0;
+        }
+        if (++windows == WINDOWS_OF_PROOF) {
+            restNanos = FIRST_REST_NANOS;
+        }
+        // New clients may be of the other kind.
+        boolean hasGrown = perWindow > 1.25 * freeRequests + chance;
+        return hasGrown || windows == WINDOWS_PER_TRIAL ? 0 : freeRequests;
+    }
+}
