@@ -30,7 +30,7 @@ public interface Transaction {
 
     /**
      * From the next call on, other commits wait rather than change what this transaction has used, until it ends or has made
-     * no call for this long. Those that insist too don't wait. Zero ends it.
+     * no call for this long, or this process stops running. Those that insist too don't wait. Zero ends it at once.
      */
     void insist(Duration patience);
 

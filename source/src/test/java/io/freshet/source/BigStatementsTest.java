@@ -286,4 +286,31 @@ class BigStatementsTest {
 
         assertThat(state(source.commit(second))).isEqualTo("ok");
     }
+
+    @Test
+    void nobodyWaitsLongForATransactionWhoseWriterIsSilent() {
+        SimulatedSource source = withRows(10, 1);
+        Transaction silent = SourceWriter.connect(source.sim.tool("silent"), SimulatedSource.NAME)
+                .begin();
+        silent.insist(ofSeconds(60));
+        source.execute(silent, "SELECT * FROM s.t");
+        List<TransactionResult> other = source.startCommit("DELETE FROM s.t WHERE id = 1");
+        source.sim.runFor(ofSeconds(3));
+        assertThat(other).isEmpty();
+
+        source.sim.network().isolate("silent");
+        source.sim.runUntil(() -> !other.isEmpty(), ofMillis(600));
+    }
+
+    @Test
+    void nobodyWaitsForATransactionThatHasStoppedInsisting() {
+        SimulatedSource source = withRows(10, 1);
+        Transaction first = source.writer.begin();
+        first.insist(ofSeconds(60));
+        source.execute(first, "SELECT * FROM s.t");
+        List<TransactionResult> other = source.startCommit("DELETE FROM s.t WHERE id = 1");
+
+        first.insist(ofSeconds(0));
+        source.sim.runUntil(() -> !other.isEmpty(), ofMillis(100));
+    }
 }

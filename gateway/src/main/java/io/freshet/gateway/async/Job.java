@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** One statement or request that may have to wait. Only {@link #checkpoint} may be called off its loop. */
 public final class Job {
     private static final long TURN_NANOS = 1_000_000;
+
+    /** Other writers may be waiting for the job, and must go on within a second. */
+    private static final Duration HELD_UP_AFTER = Duration.ofMillis(400);
 
     private final Env env;
     private final List<CompletableFuture<?>> waits = new ArrayList<>(0);
@@ -26,6 +30,7 @@ public final class Job {
     private final List<Consumer<SqlError>> commits = new ArrayList<>(0);
     private final List<Runnable> afterFailure = new ArrayList<>(0);
     private boolean committed;
+    private @Nullable Runnable whenHeldUp;
 
     public Job(Env env) {
         this.env = env;
@@ -98,6 +103,25 @@ public final class Job {
     /** Lets the loop's other clients have a turn, if this job has had a long one. */
     public CompletableFuture<Done> share() {
         return env.nanoTime() - turnStart > TURN_NANOS ? sleep(Duration.ZERO) : Futures.done();
+    }
+
+    /** Keeps what to do if the job has to wait for long for a part of the cluster that is behind. */
+    public void onHeldUp(Runnable action) {
+        whenHeldUp = action;
+    }
+
+    /** Passes on a wait that holds the job up if it is long, for as long as {@code isBehind} says that nothing is being done for it. */
+    public <T> CompletableFuture<T> mayBeHeldUpBy(CompletableFuture<T> wait, BooleanSupplier isBehind) {
+        Runnable action = whenHeldUp;
+        if (action != null) {
+            Timer watch = env.every(HELD_UP_AFTER, () -> {
+                if (isBehind.getAsBoolean()) {
+                    action.run();
+                }
+            });
+            Futures.onDone(wait, watch::cancel);
+        }
+        return wait;
     }
 
     /** Has a cancellation passed on to a commit, which can't just be left: its caller waits until it has been stopped. */

@@ -135,7 +135,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
 
     @Override
     public CompletableFuture<Done> await(Job job) {
-        return changed.await(job);
+        return job.mayBeHeldUpBy(changed.await(job), () -> stream != null && stream.waitingFor() != null);
     }
 
     @Override

@@ -89,6 +89,7 @@ final class InputReader {
 
     /** @param enough how many rows of any one input will do */
     CompletableFuture<List<Answer>> open(long enough) {
+        scope.giveWayIfHeldUp(job);
         return read(enough).thenCompose(this::requireOneState);
     }
 
@@ -239,10 +240,11 @@ final class InputReader {
             opened.add(
                     switch (input) {
                         case Input.View view ->
-                            readView(view, at).thenApply(read -> {
-                                job.memory().add(read.ownBytes());
-                                return new Answer(new ComputedRows(read.rows()), read.moment());
-                            });
+                            job.mayBeHeldUpBy(readView(view, at), () -> isStalled(view.view()))
+                                    .thenApply(read -> {
+                                        job.memory().add(read.ownBytes());
+                                        return new Answer(new ComputedRows(read.rows()), read.moment());
+                                    });
                         case Input.Table table ->
                             plain(
                                     at == null || fromPrimary.containsKey(table)
@@ -276,6 +278,10 @@ final class InputReader {
                                                 ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
                                                 : at.pin().read(input.view(), filter, top))))
                 .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
+    }
+
+    private boolean isStalled(ViewDef view) {
+        return cluster.controller().waitingFor(view.id()) != null;
     }
 
     private boolean isToldToWait(ViewDef view) {

@@ -38,6 +38,9 @@ public interface ReadScope {
         return Futures.done();
     }
 
+    /** If other writers wait for the transaction, lets them go ahead once the job is itself held up. */
+    default void giveWayIfHeldUp(Job job) {}
+
     /** Whether the transaction can write. If not, it reads tables at its snapshot too. */
     boolean writable();
 

@@ -30,6 +30,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.sql.ast.Command.TransactionModes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -306,6 +307,13 @@ public final class Transaction implements ReadScope {
         }
         watchesContested = true;
         return contested.watch(cluster.catalog(), (source, reads) -> sources.execute(job, source, reads));
+    }
+
+    @Override
+    public void giveWayIfHeldUp(Job job) {
+        if (sources.insists()) {
+            job.onHeldUp(() -> sources.insist(Duration.ZERO));
+        }
     }
 
     /** Whether another of its statements may run at a primary, or has. A rollback to a savepoint can make it writable again. */

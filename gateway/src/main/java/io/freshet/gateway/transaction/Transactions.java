@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
     private static final int POLITE_TRIES = 2;
 
-    /** If its gateway is paused, the writers that wait for it must still resume within a second. */
     private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
 
     private static final int MOST_DOUBLINGS = 7;

@@ -82,6 +82,14 @@ public final class PrimaryWriter implements SourceWriter {
         });
     }
 
+    void schedule(Duration delay, Runnable task) {
+        env.schedule(delay, () -> later(task));
+    }
+
+    void tellInsisting(long transaction, boolean still) {
+        primary.tell(new WriterProtocol.Insists(transaction, still));
+    }
+
     Exchange send(RemoteTransaction transaction, long firstStep, List<Recorded> steps, WriterProtocol.Then then) {
         return send(new Exchange(transaction, this, firstStep, steps.size(), () -> slots.encode(steps), then));
     }

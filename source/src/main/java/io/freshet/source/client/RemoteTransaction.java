@@ -32,6 +32,8 @@ final class RemoteTransaction implements Transaction {
     /** A history on disk takes long to send, so its transaction insists once it has had to send it twice. */
     private static final long STRUGGLING_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final Duration SIGNAL_PERIOD = WriterProtocol.LONGEST_SILENCE.dividedBy(5);
+
     private static final SqlError HISTORY_DAMAGED = new SqlError(
             SqlState.SERIALIZATION_FAILURE, "the transaction had to be run again, and the gateway's disk had lost it");
 
@@ -57,6 +59,7 @@ final class RemoteTransaction implements Transaction {
     private int reruns;
     private int rerunsFromDisk;
     private long patienceNanos;
+    private boolean isSignalling;
     private boolean takesTurns;
     private boolean hasWrites;
     private boolean committed;
@@ -94,7 +97,22 @@ final class RemoteTransaction implements Transaction {
 
     @Override
     public void insist(Duration patience) {
+        if (patience.isZero() && patienceNanos > 0 && keptSteps > 0) {
+            writer.tellInsisting(number, false);
+        }
         patienceNanos = patience.toNanos();
+    }
+
+    private void keepInsisting() {
+        if (isSignalling || abandoned || patienceNanos() == 0 || (inFlight == null && keptSteps == 0)) {
+            return;
+        }
+        isSignalling = true;
+        writer.tellInsisting(number, true);
+        writer.schedule(SIGNAL_PERIOD, () -> {
+            isSignalling = false;
+            keepInsisting();
+        });
     }
 
     boolean takesTurns() {
@@ -299,6 +317,7 @@ final class RemoteTransaction implements Transaction {
         } else {
             sendSteps();
         }
+        keepInsisting();
     }
 
     private void sendSpilled() {

@@ -8,6 +8,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
+import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -46,12 +47,22 @@ final class KeptWorkspaces {
         valid.put(transaction, workspace);
         if (submission.insists()) {
             endInsisting(transaction);
-            insisting.put(
-                    transaction, env.schedule(Duration.ofNanos(submission.run().patienceNanos()), () -> {
-                        insisting.remove(transaction);
-                        onYielded.run();
-                    }));
+            insistUntil(transaction, env.nanoTime() + submission.run().patienceNanos());
         }
+    }
+
+    private void insistUntil(Submission.Owner transaction, long endNanos) {
+        long now = env.nanoTime();
+        long left = Math.min(
+                endNanos - now, transaction.session().heardNanos() + WriterProtocol.LONGEST_SILENCE.toNanos() - now);
+        Runnable next = left > 0 ? () -> insistUntil(transaction, endNanos) : () -> giveWay(transaction);
+        insisting.put(transaction, env.schedule(Duration.ofNanos(Math.max(0, left)), next));
+    }
+
+    /** Lets others' commits go ahead of the transaction, until its next request. */
+    void giveWay(Submission.Owner transaction) {
+        endInsisting(transaction);
+        onYielded.run();
     }
 
     long byteSize() {

@@ -158,6 +158,14 @@ final class Scheduler {
         }
     }
 
+    void giveWay(Submission.Owner transaction) {
+        kept.giveWay(transaction);
+    }
+
+    long nanoTime() {
+        return env.nanoTime();
+    }
+
     ReturnedRows returnedRows() {
         return context.returned();
     }

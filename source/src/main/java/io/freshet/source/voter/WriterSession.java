@@ -34,6 +34,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     /** Big results go out as the link has room, and small replies overtake them. */
     private final Deque<WriterProtocol.Reply> bulk = new ArrayDeque<>();
 
+    private long heardNanos;
     private boolean closed;
     private int pauses;
 
@@ -52,13 +53,23 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
         return link;
     }
 
+    long heardNanos() {
+        return heardNanos;
+    }
+
     boolean isClosed() {
         return closed;
     }
 
     @Override
     public void onMessage(WriterProtocol.Request request) {
+        heardNanos = scheduler.nanoTime();
         switch (request) {
+            case WriterProtocol.Insists(long transaction, boolean still) -> {
+                if (!still) {
+                    scheduler.giveWay(new Submission.Owner(this, transaction));
+                }
+            }
             case WriterProtocol.Decide decide ->
                 scheduler.decide(decide, fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Run run -> submit(new Submission(this, run, resolve(run.steps())));

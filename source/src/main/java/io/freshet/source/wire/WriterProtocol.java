@@ -14,18 +14,22 @@ import io.freshet.runtime.net.Protocol;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.Weights;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Between a writer and the primary. A session lasts for one leadership at most. */
 public final class WriterProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 4, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 5, Request.class, Reply.class);
 
     /** How many compiled statements the primary keeps for a session. */
     public static final int SLOTS = 1024;
 
     /** The slot of a statement that is not worth keeping. */
     public static final int NO_SLOT = -1;
+
+    /** Nobody waits for a transaction whose writer has been silent for this long, as a paused one is. */
+    public static final Duration LONGEST_SILENCE = Duration.ofMillis(500);
 
     private WriterProtocol() {}
 
@@ -67,6 +71,10 @@ public final class WriterProtocol {
     /** The writer will never again ask about a request with a lower id than {@code below}, except the {@code open} ones. */
     @Tag(4)
     public record Answered(long below, long[] open) implements Request {}
+
+    /** Shows that the writer of a transaction that insists is still running, or that the transaction insists no more. */
+    @Tag(5)
+    public record Insists(long transaction, boolean still) implements Request {}
 
     /** What becomes of the workspace after a {@link Run}'s steps. */
     public enum Then {
