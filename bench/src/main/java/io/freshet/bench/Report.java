@@ -159,7 +159,7 @@ public final class Report {
 
     /** Zeros would pass for the best of results. A wrong answer is the graver news, and leaves no figures anyway. */
     private Percentiles measured(String name, Percentiles percentiles) {
-        if (percentiles.samples() == 0 && wrongAnswers.isEmpty()) {
+        if (percentiles.max() == 0 && wrongAnswers.isEmpty()) {
             throw new BenchException("the run has no figures, because nothing was timed for " + name);
         }
         return percentiles;

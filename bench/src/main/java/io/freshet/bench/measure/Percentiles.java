@@ -3,12 +3,11 @@ package io.freshet.bench.measure;
 import org.HdrHistogram.Histogram;
 
 /** A distribution of durations, in milliseconds. Each figure is rounded up by at most 1%. */
-public record Percentiles(long samples, double p50, double p99, double p999, double max) {
+public record Percentiles(double p50, double p99, double p999, double max) {
     static final int DIGITS = 2;
 
     static Percentiles of(Histogram nanos) {
         return new Percentiles(
-                nanos.getTotalCount(),
                 Clock.millis(nanos.getValueAtPercentile(50)),
                 Clock.millis(nanos.getValueAtPercentile(99)),
                 Clock.millis(nanos.getValueAtPercentile(99.9)),
@@ -22,7 +21,6 @@ public record Percentiles(long samples, double p50, double p99, double p999, dou
 
     Percentiles worseOf(Percentiles other) {
         return new Percentiles(
-                samples + other.samples,
                 Math.max(p50, other.p50),
                 Math.max(p99, other.p99),
                 Math.max(p999, other.p999),
