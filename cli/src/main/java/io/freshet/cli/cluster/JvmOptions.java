@@ -67,7 +67,6 @@ final class JvmOptions {
         }
         // A heap that the operator has sized is planned for whole.
         if (options.stream().filter(option -> option.startsWith("-Xmx")).count() == 1) {
-            options.addFirst("-XX:SoftMaxHeapSize=" + heapMb + "m"); // Or ZGC fills the room that is kept for requests.
             options.addFirst("-D" + Heap.PROPERTY + "=" + heapMb);
         }
         return options;
