@@ -163,7 +163,8 @@ class DdlAndWritesSimulationTest {
         """)
     void ddlThatLosesARaceEndsAsIfItHadComeSecond(String ddl, @Nullable String rival, @Nullable String state) {
         start(1);
-        succeed(one, "CREATE MATERIALIZED VIEW seen AS TABLE a.old");
+        // This connects the rival's gateway to the controller, or its commit might be the one to lose.
+        succeed(two, "CREATE MATERIALIZED VIEW seen AS TABLE a.old");
         succeed(two, "BEGIN; " + (rival == null ? ddl : rival));
         List<SqlClient.Answer> commit = send(two, "COMMIT");
         assertThat(one.run(ddl).state()).isEqualTo(state);

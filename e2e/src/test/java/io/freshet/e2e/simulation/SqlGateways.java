@@ -59,12 +59,13 @@ final class SqlGateways {
                 new SqlServer(cluster, new Feeds(cluster), USERS, new CancelKeys(), Optional.empty()));
     }
 
-    /** Sends a statement until it succeeds, and gives its value. */
+    /** Sends a statement until it succeeds, and gives its value. With a timeout, DDL could land unseen and then fail for good. */
     @Nullable
     String run(String sql) {
         List<SqlClient.Answer> answers = new ArrayList<>();
         while (answers.size() < 50) {
-            SqlClient client = new SqlClient(sim, this);
+            SqlClient client =
+                    SqlClient.patient(sim, this, any().cluster().env().self().name());
             answers.add(client.run(sql));
             client.hangUp();
             if (answers.getLast().succeeded()) {
