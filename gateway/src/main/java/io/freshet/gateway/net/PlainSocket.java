@@ -32,8 +32,8 @@ final class PlainSocket {
         return channel instanceof UnixChannel unix
                         && unix.fd() instanceof Socket socket
                         && channel.pipeline().get(SslHandler.class) == null
-                        && channel.unsafe().outboundBuffer() instanceof ChannelOutboundBuffer queue
-                ? new PlainSocket(socket, queue)
+                        && channel.isOpen()
+                ? new PlainSocket(socket, channel.unsafe().outboundBuffer())
                 : null;
     }
 
