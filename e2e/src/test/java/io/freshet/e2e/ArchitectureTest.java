@@ -58,6 +58,26 @@ class ArchitectureTest {
     }
 
     @Test
+    void captureKnowsNoUpstreamAndAConnectorOnlyItsInterface() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.freshet.connect..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.freshet.postgres..", "org.postgresql..", "java.sql..")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.freshet.connect.api..", "io.freshet.postgres..")
+                .and()
+                .resideOutsideOfPackage("io.freshet.postgres.probe..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.freshet.connect.capture..")
+                .check(PRODUCT);
+    }
+
+    @Test
     void everyPackageIsMarkedForTheNullChecker() {
         assertThat(PRODUCT.stream().map(JavaClass::getPackage).distinct())
                 .filteredOn(each -> !each.isAnnotatedWith(NullMarked.class))

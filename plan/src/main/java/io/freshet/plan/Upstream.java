@@ -115,12 +115,31 @@ public record Upstream(
     }
 
     public Upstream copied(long position) {
+        return copied(position, replaces);
+    }
+
+    /** For a table of which nothing has been shown. */
+    public Upstream firstCopy() {
+        return copied(COPYING, false);
+    }
+
+    /** For a table that keeps its id, though its log will not account for its rows after a position. Its views are planned again. */
+    public Upstream setAside(long position) {
+        return copied(COPYING, true)
+                .with(new Heirs(
+                        heirs.relations(),
+                        heirs.unfollowed(),
+                        heirs.partitioned(),
+                        Math.max(position, heirs.since() + 1)));
+    }
+
+    private Upstream copied(long position, boolean replacing) {
         return new Upstream(
                 relation,
                 columnIds,
                 retypes,
                 position,
-                replaces,
+                replacing,
                 heirs,
                 collation,
                 encoding,

@@ -1,8 +1,7 @@
 /**
- * PostgreSQL clusters as sources. {@link io.freshet.postgres.CaptureNode} keeps their logs and replicas, {@link
- * io.freshet.postgres.PostgresSources} is what statements do to their servers, and {@link
- * io.freshet.postgres.probe.PostgresProbe} is their part in finding moments. Readers use the ordinary {@link
- * io.freshet.source.SourceReader}.
+ * The connector of PostgreSQL clusters. {@link io.freshet.postgres.PostgresConnector} serves capture nodes,
+ * {@link io.freshet.postgres.PostgresSources} is what statements do to their servers, and
+ * {@link io.freshet.postgres.probe.PostgresProbe} is their part in finding moments.
  */
 @NullMarked
 package io.freshet.postgres;

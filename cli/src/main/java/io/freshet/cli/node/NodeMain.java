@@ -1,8 +1,9 @@
 package io.freshet.cli.node;
 
+import io.freshet.connect.capture.CaptureNode;
 import io.freshet.controller.ControllerNode;
 import io.freshet.gateway.GatewayNode;
-import io.freshet.postgres.CaptureNode;
+import io.freshet.postgres.PostgresConnector;
 import io.freshet.postgres.probe.PostgresProbes;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
@@ -66,7 +67,7 @@ public final class NodeMain {
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
             case GATEWAY -> GatewayNode.start(env);
-            case CAPTURE -> CaptureNode.start(env);
+            case CAPTURE -> CaptureNode.start(env, new PostgresConnector(env));
             case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };
     }

@@ -213,7 +213,7 @@ class PostgresFaultsTest {
                 Following.freshet().kill(leader);
                 servers.relay(servers.standby()).setDelay(Duration.ZERO);
                 assertThat(source.read("SELECT * FROM crash_v").getFirst()).startsWith("500000|0|");
-                assertThat(source.snapshots()).isEqualTo(2);
+                assertThat(source.snapshots()).isOne();
                 Following.freshet().restart(leader);
 
                 for (String node : List.of(source.leader(), Following.lastElected("controller-./main"))) {
@@ -224,7 +224,7 @@ class PostgresFaultsTest {
                 }
             }
             source.assertSame("crash_v", totals);
-            assertThat(source.snapshots()).isEqualTo(2);
+            assertThat(source.snapshots()).isOne();
         }
     }
 }

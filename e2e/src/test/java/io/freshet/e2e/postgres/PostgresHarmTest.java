@@ -218,11 +218,12 @@ class PostgresHarmTest {
                 relay.setDelay(Duration.ofMillis(40));
                 source.write("ALTER PUBLICATION freshet ADD TABLE late");
                 source.awaitStatus("snapshot_rows > 0", "t");
+                relay.setDelay(Duration.ofMillis(500));
                 source.write("ALTER TABLE late ADD note text", "UPDATE late SET n = 0 WHERE id < 9");
-                TestCluster.await(
-                        "the copy gives way",
-                        () -> Following.logs()
-                                .anyMatch(line -> line.contains("yielding must start again: it gave way")));
+                source.awaitStandby();
+                assertThat(source.status("snapshot_rows BETWEEN 1 AND 499999"))
+                        .as("the standby has replayed the DDL in the middle of the copy")
+                        .isEqualTo("t");
             } finally {
                 relay.setDelay(Duration.ZERO);
             }

@@ -4,7 +4,6 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.testkit.PostgresCluster;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -74,37 +74,33 @@ class PostgresHistoriesTest {
     }
 
     @Test
-    void aCopyFromAStandbyThatReplayedAVacuumUnderItIsTakenAgain() throws SQLException {
+    void aCopyFromAStandbyThatReplayedAVacuumUnderItIsTakenAgain() {
         String count = "SELECT count(*) FROM $.t";
         try (PostgresCluster servers = new PostgresCluster("autovacuum = off");
                 Following source = Following.start(
                         "pruned",
                         servers,
                         "CREATE TABLE t (n int); ALTER TABLE t REPLICA IDENTITY FULL",
-                        "INSERT INTO t SELECT 1 FROM generate_series(1, 300)");
-                Connection running = source.connect(source.primary)) {
+                        "INSERT INTO t SELECT 1 FROM generate_series(1, 300)")) {
             source.createView("pruned_v", count);
             source.assertSame("pruned_v", count);
             servers.standby().set("hot_standby_feedback", "off");
             servers.primary().await("NOT EXISTS (SELECT FROM pg_replication_slots WHERE xmin IS NOT NULL)");
-            Following.rows(running, "BEGIN", "SELECT pg_current_xact_id()");
-            source.write("ALTER TABLE t ADD note text");
-            String making = "SELECT active_pid FROM pg_replication_slots WHERE temporary AND restart_lsn IS NOT NULL";
-            servers.standby().await("EXISTS (" + making + ")");
-            String maker = source.query(servers.standby(), making).getFirst();
-
-            // Replay usually outruns the session that makes the slot. This makes sure of it.
-            Program.run(List.of("sh", "-c", "kill -STOP " + maker)).succeeded();
+            servers.standby().set("max_standby_streaming_delay", "0");
+            // The vacuum then comes between the copy's snapshot and its first chunk.
+            servers.relay(servers.standby()).setDelay(Duration.ofMillis(150));
             try {
-                Following.rows(running, "COMMIT");
+                source.write("ALTER TABLE t ADD note text");
+                servers.standby()
+                        .await(
+                                "EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend' AND state = 'idle in transaction' AND backend_xmin IS NOT NULL)");
                 source.write(
-                        "SELECT pg_log_standby_snapshot()",
                         "DELETE FROM t WHERE ctid IN (SELECT ctid FROM t LIMIT 100)",
                         "VACUUM (TRUNCATE false) t",
                         "SELECT pg_logical_emit_message(true, 'test', 'flushes the vacuum')");
                 source.awaitStandby();
             } finally {
-                Program.run(List.of("sh", "-c", "kill -CONT " + maker)).succeeded();
+                servers.relay(servers.standby()).setDelay(Duration.ZERO);
             }
             assertThat(source.read("TABLE pruned_v")).containsExactly("200");
         }

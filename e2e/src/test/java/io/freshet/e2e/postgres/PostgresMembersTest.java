@@ -4,9 +4,12 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.connect.api.Chunk;
+import io.freshet.connect.api.Observation;
+import io.freshet.connect.api.Part;
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -19,6 +22,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,14 +121,27 @@ class PostgresMembersTest {
                 Sessions sessions = new Sessions(config)) {
             SourceDef.Server server = Urls.parse("primary", source.primary.url(source.name), config);
             Session session = sessions.open(server, Duration.ZERO);
-            session.execute(Publication.BEGIN);
             List<Followed> tables = Schema.first(
                     new SourceDef(1, source.name, List.of(server), "freshet", 0, 0),
-                    Publication.describeWithin(session, "freshet").layout());
-            TableCopier copier = new TableCopier(tables, session);
+                    Publication.describe(session, "freshet").layout());
+            Followed table = tables.getFirst();
             source.write("ALTER TABLE t ATTACH PARTITION b FOR VALUES IN (2)");
-            copier.work(session, (_, _) -> {});
-            assertThat(copier.rows()).isOne();
+            BlockingQueue<Observation.Answer> answers = new LinkedBlockingQueue<>();
+            Part part = table.parts().getFirst();
+            assertThat(part.segments()).hasSize(1);
+            try (ChunkReaders chunks = new ChunkReaders(sessions, server, answers::add)) {
+                chunks.read(
+                        new Chunk(
+                                1,
+                                table.id(),
+                                part,
+                                new Chunk.Range(part.segments().getFirst().id(), 0, 1000),
+                                0,
+                                0,
+                                1000),
+                        table);
+                assertThat(((Observation.Read) answers.take()).rows()).isOne();
+            }
         }
     }
 

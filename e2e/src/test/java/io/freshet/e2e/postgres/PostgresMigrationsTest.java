@@ -77,7 +77,7 @@ class PostgresMigrationsTest {
     }
 
     @Test
-    void withNoSecondSlotATableIsCopiedByASnapshotOfTheWholeSource() {
+    void aTableIsCopiedWithNoSecondSlot() {
         try (PostgresCluster servers = new PostgresCluster();
                 Following source = Following.start(
                         "slotless",
@@ -90,7 +90,7 @@ SELECT pg_create_physical_replication_slot('taken' || i)
 FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots)) i""");
             source.write("ALTER TABLE t ALTER n TYPE bigint USING n + 5000000000", "INSERT INTO t VALUES (2, 3)");
             source.assertSame("slotless_v", ALL);
-            assertThat(source.snapshots()).isEqualTo(2);
+            assertThat(source.snapshots()).isOne();
             source.write(
                     "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (7)",
                     "DELETE FROM t WHERE id = 2");
@@ -184,16 +184,18 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     @Test
     void whileATableIsCopiedItsViewsWaitAndTheOthersGoOn() throws SQLException {
         String totals = "SELECT count(*), sum(n) FROM $.late";
-        try (Following source = start(
+        try (Following source = Following.prepare(
                         "beside",
+                        Following.shared(1),
                         "DROP PUBLICATION freshet; CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION freshet FOR TABLE t",
                         "CREATE TABLE late (id int PRIMARY KEY, n int); INSERT INTO late SELECT i, i FROM generate_series(1, 50000) i");
                 Connection open = source.connect(source.primary);
                 Connection writing = source.connect(source.primary)) {
+            run(source.servers.createSourceOnPrimary("beside"));
             source.createView("beside_t", ALL);
             source.assertSame("beside_t", ALL);
             String before = source.status("head");
-            // No snapshot can be exported while a transaction is open.
+            // On a primary, a copy waits for those who were writing its table.
             Following.rows(open, "BEGIN", "INSERT INTO late VALUES (0, 7)");
             try (Writer writer = new Writer(step -> Following.rows(
                     writing, "UPDATE late SET n = n + 1 WHERE id = " + step, "SELECT pg_sleep(0.001)"))) {

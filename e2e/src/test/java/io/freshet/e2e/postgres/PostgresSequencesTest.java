@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.e2e.postgres.RandomTable.Scope;
 import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresServer;
+import io.freshet.testkit.Relay;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -111,6 +112,8 @@ class PostgresSequencesTest {
             // Any other DDL in the source would have Freshet skip the same frontiers.
             during(Outage.REPLAY_PAUSED, source, setup, () -> each(sequences, RandomSequence::visit));
             each(sequences, RandomSequence::compare);
+            inMidSnapshot(source, setup, random, () -> each(sequences, RandomSequence::change));
+            each(sequences, RandomSequence::compare);
             each(sequences, RandomSequence::close);
             tally.merge("(sequences passed)", sequences.size(), Integer::sum);
         }
@@ -170,6 +173,28 @@ class PostgresSequencesTest {
             case NONE, CUT_OFF -> {}
         }
         servers.heal();
+    }
+
+    /** Makes the changes between the chunks of a new snapshot, and then interrupts those that are being read. */
+    private void inMidSnapshot(Following source, Setup setup, SplittableRandom random, Runnable changes) {
+        PostgresServer decoded = setup.onPrimary() ? source.servers.primary() : source.servers.standby();
+        Relay relay = source.servers.relay(decoded);
+        during(Outage.SLOT_LOST, source, setup, () -> {});
+        relay.setDelay(Duration.ofMillis(3));
+        decoded.await("EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL AND database = '"
+                + source.name + "')");
+        source.awaitStatus("snapshot_rows > 0 OR state = 'streaming'", "t");
+        relay.setDelay(Duration.ofMillis(40));
+        changes.run();
+        tally.merge("(changes that ended while " + source.status("state") + ")", 1, Integer::sum);
+        if (random.nextInt(4) == 0) {
+            killLeader(source);
+        } else {
+            decoded.execute(
+                    "postgres",
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'freshet' AND backend_type = 'client backend'");
+        }
+        relay.setDelay(Duration.ZERO);
     }
 
     /** One at a time, since the capture nodes are those of every round. */

@@ -264,7 +264,9 @@ public final class Cluster {
         }
         String known = controller.waitingFor(view.id());
         if (published == null) {
+            // During its source's first snapshot, the controller knows better.
             known = followed.unreadyAt(view, controller.heads())
+                    .filter(table -> controller.heads().has(table.source()))
                     .map(table -> "table " + table.qualifiedName() + ", which is being copied")
                     .orElse(known);
             return known != null ? known : "its contents, which the view store does not have yet";

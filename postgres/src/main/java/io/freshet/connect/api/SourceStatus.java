@@ -30,6 +30,14 @@ public record SourceStatus(
     public static final SourceStatus STARTING =
             new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
 
+    /** The part of it that a connector knows. */
+    public record Servers(
+            @Nullable Primary primary,
+            @Nullable String decoding,
+            long replayed,
+            long slotBytes,
+            List<String> leftOut) {}
+
     /** Whether it is taking a snapshot, or copying tables beside the stream. */
     public boolean isCopying() {
         return state == State.SNAPSHOTTING || snapshotRows > 0;

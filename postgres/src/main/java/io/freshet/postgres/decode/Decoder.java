@@ -212,7 +212,10 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
         for (long relation : frame.truncated()) {
             Senders.Sender sender = senders.of(relation);
             if (sender != null && sender.table().published().partitioned()) {
-                doubt(sender.table(), "partitions of it were truncated");
+                // One that is copied alone is known by its new file.
+                if (!sender.table().isByLeaf()) {
+                    doubt(sender.table(), "partitions of it were truncated");
+                }
             } else if (sender != null) {
                 finishPiece();
                 outbox.add(new Outbox.Truncation(sender.table().id(), commitStart, frame.position()), 0);

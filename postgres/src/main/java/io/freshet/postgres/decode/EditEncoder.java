@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Keys;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -11,6 +12,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -28,6 +30,7 @@ public final class EditEncoder {
     private static final int DIGEST_BYTES = 16;
 
     private final TableDef table;
+    private final long tag;
     private final int fieldCount;
     private final int[] fieldOfPlace;
     private final int[] keyPlaces;
@@ -50,14 +53,18 @@ public final class EditEncoder {
     private int widestUnsent;
     private boolean surprised;
 
-    public EditEncoder(TableDef table, List<String> fieldNames) {
+    /** @param tag see {@link Keys} */
+    EditEncoder(TableDef table, List<String> fieldNames, long tag, List<String> keyNames) {
+        this.tag = tag;
         this.table = table;
         this.fieldCount = fieldNames.size();
         this.widestValues = new int[table.columns().size()];
         this.fieldOfPlace = table.columns().stream()
                 .mapToInt(column -> fieldNames.indexOf(column.name()))
                 .toArray();
-        this.keyPlaces = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
+        this.keyPlaces = keyNames.stream()
+                .mapToInt(name -> ColumnDef.indexOf(table.columns(), name))
+                .toArray();
         this.types = table.types().stream()
                 .map(type -> ValueType.of(type.storedAs().withoutModifier()))
                 .toArray(ValueType[]::new);
@@ -110,7 +117,7 @@ public final class EditEncoder {
             }
             packed.add(new String(fields.data(), fields.offset(field), fields.length(field), ISO_8859_1));
         }
-        return keyPlaces.length == 0 ? null : new RowKey(table.id(), packed.toString());
+        return table.primaryKey().isEmpty() ? null : new RowKey(table.id(), packed.toString());
     }
 
     void insert(Fields fields, RowBuilder out) {
@@ -155,7 +162,7 @@ public final class EditEncoder {
      * collations, and even if Freshet can't read it. With no key, the row that was last encoded stands for one.
      */
     private Slice keyOf(Fields fields, Fields old, RowBuilder out) {
-        out.clear();
+        Keys.start(out, tag);
         if (keyPlaces.length == 0) {
             sha.update(row.data(), 0, row.length());
             out.addBytes(sha.digest(), 0, DIGEST_BYTES);

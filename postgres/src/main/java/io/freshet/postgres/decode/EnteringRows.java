@@ -2,10 +2,10 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.freshet.connect.api.Keys;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
-import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -16,34 +16,19 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the decoded server for the rows of {@link Entrants}, many at a time. The stream waits meanwhile. */
-@SuppressWarnings("InlineFormatString") // Long queries read better with names.
 final class EnteringRows {
     private static final Logger LOG = LoggerFactory.getLogger(EnteringRows.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(2);
     private static final int MOST_POLLS = 1000;
     private static final String WRITER = "xmin";
-
-    /** An extension's operator is not on the search path, and no other would find a row by its index. */
-    private static final String COLUMNS = """
-            SELECT attnum, attname, coalesce((
-              SELECT 'OPERATOR(' || oprnamespace::regnamespace || '.' || oprname || ')'
-              FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod
-                JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
-                JOIN pg_operator o ON o.oid = amopopr
-              WHERE opcintype = atttypid AND opcdefault AND amname = 'btree' AND amopstrategy = 3
-                AND has_schema_privilege(oprnamespace, 'USAGE')), '=')
-            FROM pg_attribute WHERE attrelid = %d AND attnum > 0""";
 
     interface Sink {
         /**
@@ -60,8 +45,6 @@ final class EnteringRows {
     interface Pulse {
         void send() throws SQLException;
     }
-
-    private record Column(int number, String name, String equality) {}
 
     private final Sessions sessions;
     private final SourceDef.Server server;
@@ -96,11 +79,16 @@ final class EnteringRows {
                 end = VisibleEnd.of(session);
             }
             awaitVisible(session, new HashSet<>(xids));
-            session.execute(Publication.BEGIN + "; " + TableCopier.lockOf(table));
-            String condition = hasOneOf(session, table.published(), keys);
+            session.execute(
+                    Publication.BEGIN + "; LOCK TABLE " + table.published().from() + " IN ACCESS SHARE MODE");
+            String condition = RowQuery.hasOneOf(
+                    session,
+                    table.published(),
+                    table.published().key(),
+                    keys.stream().map(RowKey::texts).toList());
             long position = Check.notNull(end, "the session's end of log").read(session);
             read(
-                    TableCopier.select(session, table, fieldsOf(table), condition),
+                    RowQuery.of(session, table.published()).select(fieldsOf(table), condition),
                     table,
                     Set.copyOf(keys),
                     position,
@@ -137,7 +125,8 @@ final class EnteringRows {
 
     private void read(CopyFrames frames, Followed table, Set<RowKey> keys, long position, Sink sink)
             throws SQLException {
-        EditEncoder encoder = new EditEncoder(table.table(), fieldsOf(table));
+        EditEncoder encoder = new EditEncoder(
+                table.table(), fieldsOf(table), Keys.WHOLE, table.published().key());
         Fields fields = new Fields();
         for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
             pulse.send();
@@ -162,41 +151,5 @@ final class EnteringRows {
 
     private static List<String> fieldsOf(Followed table) {
         return Stream.concat(Stream.of(WRITER), table.columnNames().stream()).toList();
-    }
-
-    /** The first row of the list gives the others their types. */
-    private static String hasOneOf(Session session, Layout.Table table, List<RowKey> keys) throws SQLException {
-        Map<String, Column> present = session
-                .all(
-                        COLUMNS.formatted(table.oid()),
-                        row -> new Column(row.getInt(1), row.getString(2), row.getString(3)))
-                .stream()
-                .collect(Collectors.toMap(Column::name, column -> column));
-        for (Layout.Column described : table.columns()) {
-            Column column = present.get(described.name());
-            if (column == null || column.number() != described.number()) {
-                throw new SQLException("its columns have been renamed");
-            }
-        }
-        List<String> key = table.key();
-        return "EXISTS (SELECT FROM (VALUES %s) k WHERE %s)"
-                .formatted(
-                        Stream.concat(
-                                        Stream.of(key.stream()
-                                                .map(name ->
-                                                        "(NULL::" + table.sqlName() + ")." + Session.identifier(name))),
-                                        keys.stream()
-                                                .map(each ->
-                                                        each.texts().stream().map(Session::literal)))
-                                .map(values -> values.collect(Collectors.joining(", ", "(", ")")))
-                                .collect(Collectors.joining(", ")),
-                        IntStream.range(0, key.size())
-                                .mapToObj(i -> "t.%s %s k.column%d"
-                                        .formatted(
-                                                Session.identifier(key.get(i)),
-                                                Check.notNull(present.get(key.get(i)), "the column")
-                                                        .equality(),
-                                                i + 1))
-                                .collect(Collectors.joining(" AND ")));
     }
 }

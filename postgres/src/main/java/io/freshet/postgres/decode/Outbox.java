@@ -1,8 +1,8 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.capture.log.Command;
 import io.freshet.core.row.RowBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,7 +24,7 @@ public final class Outbox {
     /** Where one has {@code committed}, that is where its transaction's commit record begins. */
     public sealed interface Item {}
 
-    public record Whole(Command.Commits commits) implements Item {}
+    public record Whole(Change.Transactions commits) implements Item {}
 
     /** Part of a big transaction. */
     public record Piece(byte[] edits, long committed) implements Item {}
@@ -74,6 +74,7 @@ public final class Outbox {
 
     private long ticket;
     private long decoded;
+    private long expected;
     /** How far {@link #items} and the batches before them go. */
     private long itemised;
 
@@ -110,8 +111,27 @@ public final class Outbox {
         notifyAll();
     }
 
+    /** Capture waits for the stream to reach this position. The wait for a batch ends now too, so that the server can be hastened. */
+    public synchronized void expect(long position) {
+        if (expected <= decoded || position <= decoded) {
+            wake();
+        }
+        expected = Math.max(expected, position);
+        if (position > decoded) {
+            wanted.add(position);
+        }
+    }
+
+    public synchronized long expected() {
+        return expected;
+    }
+
+    public synchronized void expectNothing() {
+        expected = 0;
+    }
+
     /** Ends the wait for the next batch. */
-    public synchronized void wake() {
+    private void wake() {
         woken = true;
         notifyAll();
     }
@@ -198,7 +218,7 @@ public final class Outbox {
 
     private void closeCommits() {
         if (decoded > itemised) {
-            items.add(new Whole(new Command.Commits(
+            items.add(new Whole(new Change.Transactions(
                     positions.toLongArray(), xids.toIntArray(), ends.toIntArray(), edits.toBytes(), decoded, mark)));
             mark = null;
             itemised = decoded;

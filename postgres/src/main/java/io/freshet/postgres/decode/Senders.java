@@ -84,7 +84,9 @@ final class Senders {
         if (!tables.containsKey(oid)) {
             findings.stranger();
         }
-        if (!tables.containsKey(oid) || (fields.containsKey(oid) && !isAsDescribed(relation))) {
+        if (tables.containsKey(oid)
+                ? fields.containsKey(oid) && !isAsDescribed(relation)
+                : !isDescribedAfter(commitStart)) {
             findings.lookAgain();
             adoptDescription();
         }
@@ -96,13 +98,14 @@ final class Senders {
         boolean isLeaf = table != null && table.published().leaf(oid).isPresent();
         awaitingPartition = table == null || isLeaf ? 0 : oid;
         if (isLeaf
+                && !table.isByLeaf()
                 && isDescribedAfter(commitStart)
                 && table.earlier() != null
                 && table.earlier().leaf(oid).isEmpty()) {
             findings.doubt(table, "a partition that seemed new and empty had been written");
         }
         if (isLeaf
-                && table.published().key().isEmpty()
+                && table.keyOf(oid).isEmpty()
                 && !relation.logsWholeRows()
                 && !relation.identity().isEmpty()) {
             findings.doubt(table, "it had a key for a while");
@@ -137,11 +140,12 @@ final class Senders {
         Relation relation = Check.notNull(relations.get(oid), "the relation's description");
         List<String> names = namesNow(relation.names(), fields.get(oid));
         boolean fits = names != null
+                && names.containsAll(table.keyOf(oid))
                 && hasTypes(table.published(), names, relation.types())
                 && (table.published().leaf(oid).isEmpty() || logsKey(table, names, relation));
         return new Sender(
                 table,
-                fits && names != null ? new EditEncoder(table.table(), names) : null,
+                fits && names != null ? table.encoderFor(oid, names) : null,
                 table.published().leaves().stream().anyMatch(leaf -> leaf.filter() != 0));
     }
 
@@ -161,10 +165,9 @@ final class Senders {
     }
 
     private static boolean hasTypes(Layout.Table table, List<String> names, LongList types) {
-        return names.containsAll(table.key())
-                && table.columns().stream()
-                        .allMatch(column -> !names.contains(column.name())
-                                || column.isWrittenAs(types.getLong(names.indexOf(column.name()))));
+        return table.columns().stream()
+                .allMatch(column -> !names.contains(column.name())
+                        || column.isWrittenAs(types.getLong(names.indexOf(column.name()))));
     }
 
     /** With no replica identity at all, PostgreSQL lets no row be changed. */
@@ -174,7 +177,7 @@ final class Senders {
                         .intStream()
                         .mapToObj(names::get)
                         .toList()
-                        .containsAll(table.published().key());
+                        .containsAll(table.keyOf(relation.oid()));
     }
 
     private Relation read(ByteBuffer message) {

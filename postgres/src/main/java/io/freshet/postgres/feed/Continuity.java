@@ -2,7 +2,7 @@ package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Mark;
-import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -44,6 +44,8 @@ final class Continuity {
     /** By run, the last match of a standby's log that has been weighed. */
     private final Map<Long, Long> weighed = new HashMap<>();
 
+    private List<Sighting> followed = List.of();
+
     /** @param server the one that is read */
     Continuity(Workbench bench, Sessions sessions, SourceDef.Server server) {
         this.bench = bench;
@@ -52,34 +54,35 @@ final class Continuity {
         this.logs = new LogComparer(sessions, bench.servers());
     }
 
-    /**
-     * Returns only if a new snapshot of the server would hide no loss of commits.
-     *
-     * @return its primary, if it has been shown to follow that
-     */
-    List<Sighting> requireFor(Session control) throws SQLException, Stall, InterruptedException {
-        Standing log = bench.log().flush();
+    /** The primaries that the server was shown to follow by {@link #requireFor}. */
+    List<Sighting> kin() {
+        return followed;
+    }
+
+    /** Returns only if a new snapshot of the server would hide no loss of commits. */
+    void requireFor(Session control) throws SQLException, Stall, InterruptedException {
+        Standing log = bench.log();
         Survey survey = bench.servers().ask(PATIENCE);
         Sighting own = own(survey, control);
         List<Sighting> primary = survey.answering().stream()
                 .filter(seen -> seen.equals(survey.primary()) && !seen.equals(own))
                 .toList();
-        List<Sighting> followed = primary.stream()
+        followed = primary.stream()
                 .filter(seen -> seen.timeline().equals(own.timeline()) && logs.shared(own, own.position(), seen) > 0)
                 .toList();
         if (survey.isStranded(own)) {
             throw Stall.waiting(own + " does not follow the primary");
         }
-        Origin origin = log.origin();
+        Provenance origin = Provenance.of(log);
         // An earlier release kept no evidence.
         if (origin == null || origin.resyncs() != bench.source().resyncs() || origin.ledger() == null) {
-            return followed;
+            return;
         }
         boolean primaryProves = !primary.isEmpty() && proves(primary.getFirst(), origin, log);
         if (proves(own, origin, log)
                 || (primaryProves && !followed.isEmpty())
                 || isVouchedFor(own, survey, origin, log)) {
-            return followed;
+            return;
         }
         if (primaryProves) {
             throw Stall.waiting(own + " has yet to replay as far as the primary keeps its log");
@@ -92,7 +95,7 @@ final class Continuity {
 
     /** A stream proves that its server has the last commit, but says nothing of DDL since. Throws if views have shown that. */
     boolean hasAlterations(Session control) throws SQLException, Stall {
-        Standing log = bench.log().standing();
+        Standing log = bench.log();
         return Ledger.of(log).map(Ledger::altered).isEmpty()
                 || hasAlterations(own(bench.servers().within(PATIENCE), control), log);
     }
@@ -125,12 +128,12 @@ final class Continuity {
     }
 
     /** The origin with all that has been learnt of other runs, now that the stream has come this far. */
-    Origin withNewlySeen(Origin origin, long head) throws Stall {
+    Provenance withNewlySeen(Provenance origin, long head) throws Stall {
         Survey survey = bench.servers().within(RECENTLY);
         Sighting own = survey.from(server)
                 .filter(seen -> origin.hasSeen(seen.startedAt()))
                 .orElse(null);
-        Origin later = origin;
+        Provenance later = origin;
         for (Sighting seen : survey.answering()) {
             long run = seen.startedAt();
             if (own == null
@@ -158,12 +161,12 @@ final class Continuity {
     }
 
     /** A standby is compared whenever its spare slot is moved. That is logged only if it makes it a proof, as of a quiet source. */
-    private Origin withLatestMatch(Origin origin, long run, long shared) {
+    private Provenance withLatestMatch(Provenance origin, long run, long shared) {
         if (shared <= weighed.getOrDefault(run, 0L)) {
             return origin;
         }
         weighed.put(run, shared);
-        long needed = lastTaken(bench.log().standing());
+        long needed = lastTaken(bench.log());
         return shared >= needed && !origin.vouchesFor(run, true, needed) ? origin.seeing(run, shared) : origin;
     }
 
@@ -208,7 +211,7 @@ final class Continuity {
     }
 
     /** Its log files come first, since only they can show that commits are lost. */
-    private boolean proves(Sighting seen, Origin origin, Standing log) throws SQLException, Stall {
+    private boolean proves(Sighting seen, Provenance origin, Standing log) throws SQLException, Stall {
         Slot.State slot = seen.slot();
         long needed = lastTaken(log);
         return hasLastCommit(seen, log)
@@ -217,7 +220,8 @@ final class Continuity {
     }
 
     /** Whether another standby has a proof, and the same log as this server at a later position. */
-    private boolean isVouchedFor(Sighting own, Survey survey, Origin origin, Standing log) throws SQLException, Stall {
+    private boolean isVouchedFor(Sighting own, Survey survey, Provenance origin, Standing log)
+            throws SQLException, Stall {
         for (Sighting other : survey.answering()) {
             if (other.standby()
                     && !other.equals(own)
@@ -231,7 +235,7 @@ final class Continuity {
 
     private void stopIfErased(Sighting primary) throws Stall {
         try {
-            hasLastCommit(primary, bench.log().standing());
+            hasLastCommit(primary, bench.log());
         } catch (SQLException e) {
             // The stream does not need this server, and the next snapshot asks again.
         }

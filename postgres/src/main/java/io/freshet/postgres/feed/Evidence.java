@@ -5,6 +5,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
+import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Objects;
@@ -25,13 +26,21 @@ final class Evidence {
     /**
      * Why it may not, or null if it can.
      *
+     * @param byLeaf whether its partitions are judged and copied one by one, as {@link Followed#parts}
      * @param isEmpty whether a leaf has never had a row
      */
-    static @Nullable String doubt(Layout.Table old, Layout.Table now, LongPredicate isEmpty) {
+    static @Nullable String doubt(Layout.Table old, Layout.Table now, boolean byLeaf, LongPredicate isEmpty) {
         if (!numbersOfKey(old).equals(numbersOfKey(now))) {
             return "its key was changed";
         }
-        String leaves = doubtOfLeaves(old, now, isEmpty);
+        if (byLeaf
+                ? !now.namesItsLeaves()
+                : now.leaves().stream()
+                        .anyMatch(leaf ->
+                                leaf.ownKey() != null && old.leaf(leaf.oid()).isEmpty())) {
+            return "its partitions' rows are told apart in another way";
+        }
+        String leaves = byLeaf ? null : doubtOfLeaves(old, now, isEmpty);
         return leaves != null ? leaves : doubtOfColumns(old, now);
     }
 
@@ -40,12 +49,13 @@ final class Evidence {
      * moves between tablespaces make a rewrite look like a TRUNCATE.
      */
     static boolean needsTruncation(Layout.Table old, Layout.Table now) {
-        return now.leaves().stream()
-                .anyMatch(leaf -> leaf.storage().toast() == 0
-                        && old.leaf(leaf.oid())
-                                .filter(was ->
-                                        was.storage().file() != leaf.storage().file())
-                                .isPresent());
+        return !now.partitioned()
+                && now.leaves().stream()
+                        .anyMatch(leaf -> leaf.storage().toast() == 0
+                                && old.leaf(leaf.oid())
+                                        .filter(was -> was.storage().file()
+                                                != leaf.storage().file())
+                                        .isPresent());
     }
 
     /** The column's value in the rows that are older than it, if they all have one that Freshet's type can hold. */
@@ -117,8 +127,9 @@ final class Evidence {
             return "a column is no longer sent";
         }
         boolean rewritten = old.leaves().stream()
-                .anyMatch(was -> now.leaf(was.oid()).orElseThrow().storage().file()
-                        != was.storage().file());
+                .anyMatch(was -> now.leaf(was.oid())
+                        .filter(leaf -> leaf.storage().file() != was.storage().file())
+                        .isPresent());
         for (Layout.Column column : now.columns()) {
             Layout.Column was = old.column(column.number()).orElse(null);
             if (was == null

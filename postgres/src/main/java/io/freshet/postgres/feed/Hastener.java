@@ -23,7 +23,7 @@ final class Hastener {
     private static final String MAY_ASK = "SELECT has_function_privilege('pg_log_standby_snapshot()', 'EXECUTE')";
 
     interface Creation {
-        Slot.Start run() throws SQLException, InterruptedException;
+        long run() throws SQLException, InterruptedException;
     }
 
     private final Sessions sessions;
@@ -36,7 +36,7 @@ final class Hastener {
     }
 
     /** Asks the primary for such records for as long as a slot is being made. */
-    Slot.Start create(Creation creation) throws SQLException, InterruptedException {
+    long create(Creation creation) throws SQLException, InterruptedException {
         Thread asking = Thread.ofVirtual().start(() -> {
             for (Duration pause = FIRST_PAUSE;
                     rest(pause);

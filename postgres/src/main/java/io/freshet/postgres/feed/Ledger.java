@@ -1,6 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Part;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
@@ -8,8 +10,10 @@ import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +39,8 @@ record Ledger(
         @Nullable List<TableNames.Claim> formerNames,
         @Nullable Alteration altered,
         @Nullable Alteration alteredBefore,
-        @Nullable List<Long> lost) {
+        @Nullable List<Long> lost)
+        implements Description {
     /**
      * DDL that had committed by a position.
      *
@@ -60,9 +65,11 @@ record Ledger(
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
     static Optional<Ledger> of(Standing log) {
         Origin origin = log.origin();
-        return origin == null || origin.ledger() == null
-                ? Optional.empty()
-                : Optional.of(CODEC.decode(origin.ledger()));
+        return Optional.ofNullable(origin == null ? null : origin.tables()).map(Ledger::decode);
+    }
+
+    static Ledger decode(byte[] encoded) {
+        return CODEC.decode(encoded);
     }
 
     /** Whether a release took these copies that may have got them wrong. */
@@ -70,7 +77,8 @@ record Ledger(
         return !EDITION.equals(edition);
     }
 
-    byte[] encode() {
+    @Override
+    public byte[] encode() {
         return CODEC.encode(this);
     }
 
@@ -78,7 +86,20 @@ record Ledger(
         return new Layout(stamp, tables.stream().map(Followed::published).toList());
     }
 
-    List<TableDef> definitions() {
+    @Override
+    public Map<Long, List<Part>> parts() {
+        return tables.stream().collect(Collectors.toMap(Followed::id, Followed::parts));
+    }
+
+    @Override
+    public Ledger redefining(Map<Long, Upstream> changed) {
+        return with(tables.stream()
+                .map(table -> table.with(changed.getOrDefault(table.id(), table.upstream())))
+                .toList());
+    }
+
+    @Override
+    public List<TableDef> definitions() {
         return tables.stream().map(Followed::table).toList();
     }
 
@@ -117,7 +138,8 @@ record Ledger(
         return new Ledger(revision, stamp, tables, edition, salt, names, altered, alteredBefore, lost);
     }
 
-    Set<Long> lostIdentities() {
+    @Override
+    public Set<Long> lostIdentities() {
         return lost == null ? Set.of() : Set.copyOf(lost);
     }
 
@@ -153,14 +175,5 @@ record Ledger(
         return Stream.concat(Stream.ofNullable(altered), Stream.ofNullable(alteredBefore))
                 .filter(each -> each.position() <= head)
                 .findFirst();
-    }
-
-    /** The position that the log must reach before every table that has been copied can be read. */
-    long copiedAt() {
-        return tables.stream()
-                .filter(table -> !table.isCopying())
-                .mapToLong(table -> table.upstream().copiedAt())
-                .max()
-                .orElse(0);
     }
 }

@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.History;
 import io.freshet.connect.api.Timeline;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Histories;
+import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Session;

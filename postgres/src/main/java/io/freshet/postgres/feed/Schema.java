@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Description;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.expr.Datum;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * Any other gets a new id, so that no plan for the old copy ever reads the new one, and keeps only its identity.
  */
 public final class Schema {
-    /** Lower ids are kept for what is built in. */
-    private static final long LEAST_ID = 1L << 62;
 
     /** A table's last definition, and the numbers that the server has for its visible columns, if they can be trusted. */
     private record Known(TableDef table, @Nullable List<Integer> numbers) {}
@@ -166,7 +165,7 @@ public final class Schema {
     }
 
     static long newId() {
-        return ThreadLocalRandom.current().nextLong(LEAST_ID, Long.MAX_VALUE);
+        return Description.newId(ThreadLocalRandom.current());
     }
 
     /**
@@ -334,7 +333,7 @@ public final class Schema {
     }
 
     static long idFrom(long hash) {
-        return hash >>> 2 | LEAST_ID;
+        return hash >>> 2 | Description.LEAST_ID;
     }
 
     private long identityOf(Layout.Table table, Layout.Column column) {

@@ -1,6 +1,5 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Hold;
@@ -123,7 +122,7 @@ final class Servers {
                 heard.add(seen);
             }
         }
-        Origin origin = log.get().origin();
+        Provenance origin = Provenance.of(log.get());
         return Survey.of(
                 source,
                 answering,

@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.History;
 import io.freshet.connect.api.Timeline;
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Slot;
 import org.jspecify.annotations.Nullable;
 

@@ -1,123 +1,84 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.connect.api.History;
+import io.freshet.connect.api.Connection;
+import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
-import io.freshet.connect.capture.log.Command;
-import io.freshet.connect.capture.log.Intake;
+import io.freshet.connect.api.Stall;
+import io.freshet.connect.api.Standing;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
-import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Histories;
+import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Layout;
-import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
-import io.freshet.postgres.server.Sessions;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Makes a new slot, and replaces all the log's tables with those of the snapshot that it exports. Nothing of it shows until
- * its last command, so a failure anywhere before that leaves the tables as they were, and the next try starts afresh.
- */
+/** Makes a new slot, and describes the tables that are then to be copied beside its stream. */
 final class Snapshot {
-
     private final Workbench bench;
-    private final LogWriter log;
-    private final Sessions sessions;
-    private final SourceDef.Server server;
+    private final PendingDdl pending;
     private final Continuity continuity;
+    private final Standing log;
     private final @Nullable Origin before;
-    private final String title;
 
-    Snapshot(Workbench bench, Sessions sessions, SourceDef.Server server, Continuity continuity) {
+    Snapshot(Workbench bench, PendingDdl pending, Continuity continuity) {
         this.bench = bench;
-        this.log = bench.log();
-        this.sessions = sessions;
-        this.server = server;
+        this.pending = pending;
         this.continuity = continuity;
-        this.before = log.standing().origin();
-        this.title = before == null ? "the first snapshot" : "a new snapshot";
+        this.log = bench.log();
+        this.before = log.origin();
     }
 
-    /**
-     * Returns once the snapshot has been logged.
-     *
-     * @param control the session that {@code watch} belongs to
-     * @param kin primaries that have this one's history
-     */
-    void take(Session control, CatalogWatch watch, List<Sighting> kin)
+    /** See {@link Connection#restart}. */
+    Observation.Restarted begin(CatalogWatch watch, Catalog catalog, long after, boolean forgotten)
             throws SQLException, Stall, InterruptedException {
-        bench.checkRoom();
-        Catalog catalog = bench.catalog().confirm();
-        long shown = bench.catalog().shown();
-        Optional<Ledger> last = Ledger.of(log.standing());
-        boolean forgetful = bench.catalog().isAheadOf(log.standing());
-        if (forgetful) {
-            forgetTables();
-        }
+        Session control = pending.control();
+        Optional<Ledger> last = Ledger.of(log);
         boolean renewed =
-                forgetful || (before != null && last.map(Ledger::isSuspect).orElse(true));
+                forgotten || (before != null && last.map(Ledger::isSuspect).orElse(true));
         Past past = last.isEmpty()
                 ? continuity.pastOf(catalog.tablesOf(bench.source().name()), control)
                 : Past.KEPT;
-        bench.progress()
-                .accept(Progress.snapshotting(
-                        server, title + " waits for the transactions that were running to end", null));
-        try (Session exporter = sessions.openForReplication(server, Duration.ZERO);
-                Export export = export(exporter)) {
-            long position = export.position();
-            checkAhead(position, Math.max(shown, log.standing().head()));
-            Layout layout = Publication.describeWithin(
-                            export.session(), bench.source().publication())
-                    .layout();
-            Ledger ledger = ledgerFor(layout, position, catalog, renewed, past)
-                    .witnessed(continuity.witnessBy(position), List.of());
-            TableCopier copier = export.prepare(ledger.tables());
-            // Its transaction has no limit, and would hold vacuum back for as long as this node was paused.
-            exporter.close();
-            if (!Set.copyOf(watch.refresh(true).tables()).containsAll(layout.tables())) {
-                throw Stall.waiting("the tables were altered as " + title + " began");
-            }
-            bench.progress().accept(Progress.snapshotting(server, title, copier));
-            log.define(ledger.definitions());
-            load(export, copier, ledger);
-            History history = new Histories(sessions, server).read(control, control.timeline());
-            log.append(new Command.Replace(
-                    position,
-                    new Origin(history.timeline(), bench.source().resyncs(), position, ledger.encode())
-                            .on(history)
-                            .seeing(kin.stream()
-                                    .filter(seen -> seen.timeline().equals(history.timeline()))
-                                    .map(Sighting::startedAt)
-                                    .toList())
-                            .readFrom(control.startedAt(), position)));
-            log.flush();
+        Layout earlier = watch.publication().layout();
+        long position = createSlot();
+        checkAhead(position, after);
+        pending.outlast(watch.publication().relations());
+        Layout layout = watch.refresh(true);
+        // The slot may hold changes from a time when the publication did not exist.
+        if (!layout.stamp().equals(earlier.stamp())) {
+            throw Stall.waiting("the publication was altered as a snapshot began");
         }
+        long describedAt = layout.equals(earlier) ? position : control.position();
+        Upstream.Witness witness = continuity.witnessBy(describedAt);
+        Ledger ledger = ledgerFor(layout, describedAt, catalog, renewed, past).witnessed(witness, List.of());
+        if (describedAt > position) {
+            ledger = ledger.after(new Ledger.Alteration(describedAt, witness.digest()), position);
+        }
+        History history = new Histories(pending.sessions(), pending.server()).read(control, control.timeline());
+        return new Observation.Restarted(
+                position,
+                new Provenance(history.timeline(), bench.source().resyncs(), describedAt, ledger.encode())
+                        .on(history)
+                        .seeing(continuity.kin().stream()
+                                .filter(seen -> seen.timeline().equals(history.timeline()))
+                                .map(Sighting::startedAt)
+                                .toList())
+                        .readFrom(control.startedAt(), position)
+                        .toOrigin());
     }
 
-    private Export export(Session exporter) throws SQLException, Stall, InterruptedException {
-        bench.catalog().confirmForSlot();
-        return new Export(bench, sessions, server, () -> bench.slot().create(exporter, true));
-    }
-
-    /**
-     * The log has lost its end, or all of itself, so views hold rows that its tables never had. None may read on in those.
-     */
-    private void forgetTables() throws InterruptedException {
-        if (before != null) {
-            log.append(new Command.Invalidate(CatalogSync.FORGOTTEN));
-        }
-        for (TableDef table : log.read(Intake::definitions)) {
-            log.append(new Command.Forget(table.id()));
+    private long createSlot() throws SQLException, Stall, InterruptedException {
+        try (Session maker = pending.sessions().openForReplication(pending.server(), Duration.ZERO)) {
+            bench.confirmForSlot();
+            return bench.hastener().create(() -> bench.slot().create(maker));
         }
     }
 
@@ -128,7 +89,7 @@ final class Snapshot {
      */
     private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, Past past) {
         SourceDef source = bench.source();
-        Optional<Ledger> last = Ledger.of(log.standing());
+        Optional<Ledger> last = Ledger.of(log);
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
                 .orElseGet(() -> TableNames.of(catalog, source, layout));
         Schema schema = last.isEmpty()
@@ -141,11 +102,10 @@ final class Snapshot {
         }
         List<Followed> tables =
                 schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
-                        .map(table -> table.with(table.upstream()
-                                .copied(
-                                        before == null && !renewed
-                                                ? 0
-                                                : Math.min(table.upstream().copiedAt(), position))))
+                        .map(table -> (last.isEmpty() && !renewed
+                                        ? table.with(table.upstream().firstCopy())
+                                        : table)
+                                .copiedAfter(position))
                         .toList();
         return new Ledger(
                         Math.max(
@@ -158,20 +118,6 @@ final class Snapshot {
                         schema.formerNames(tables))
                 .losing(last.map(Ledger::lostIdentities).orElse(Set.of()))
                 .losing(schema.lostAmong(tables));
-    }
-
-    /** Rows that have no key can't be matched with the stored ones, so those all go first. */
-    private void load(Export export, TableCopier copier, Ledger ledger)
-            throws SQLException, Stall, InterruptedException {
-        Map<Boolean, List<TableDef>> byKeyless = ledger.definitions().stream()
-                .collect(Collectors.partitioningBy(table -> table.primaryKey().isEmpty()));
-        for (TableDef table : byKeyless.getOrDefault(true, List.of())) {
-            log.sweep(table.id(), false);
-        }
-        export.copy(copier, (_, edits) -> log.append(new Command.Load(edits)));
-        for (TableDef table : byKeyless.getOrDefault(false, List.of())) {
-            log.sweep(table.id(), true);
-        }
     }
 
     /** A frontier never goes back, so a server that has been taken back must first pass the old head. */

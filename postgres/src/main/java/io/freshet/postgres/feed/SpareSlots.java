@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.connect.api.History;
-import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -31,7 +31,7 @@ final class SpareSlots {
     private final Slot slot;
     private final Servers servers;
     private final Hastener hastener;
-    private final CatalogSync catalog;
+    private final Workbench bench;
     private final LogComparer logs;
 
     SpareSlots(Sessions sessions, Workbench bench) {
@@ -39,7 +39,7 @@ final class SpareSlots {
         this.slot = bench.slot();
         this.servers = bench.servers();
         this.hastener = bench.hastener();
-        this.catalog = bench.catalog();
+        this.bench = bench;
         this.logs = new LogComparer(sessions, servers);
     }
 
@@ -54,7 +54,7 @@ final class SpareSlots {
             Survey survey = servers.within(PERIOD);
             for (Sighting seen : survey.answering()) {
                 Standing now = log.get();
-                Origin origin = now.origin();
+                Provenance origin = Provenance.of(now);
                 Sighting read = Optional.ofNullable(streaming.get())
                         .flatMap(survey::from)
                         .filter(run -> origin != null && origin.hasSeen(run.startedAt()))
@@ -106,8 +106,8 @@ final class SpareSlots {
             } else if (usable && !slot.isOfAnotherDatabase(session)) {
                 slot.advance(session, shared);
             } else {
-                catalog.confirmForSlot();
-                hastener.create(() -> slot.create(session, false));
+                bench.confirmForSlot();
+                hastener.create(() -> slot.create(session));
             }
         }
     }

@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.History;
-import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.History;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +37,7 @@ record Survey(
             List<Sighting> answering,
             List<Sighting> heard,
             List<String> silences,
-            @Nullable Origin origin,
+            @Nullable Provenance origin,
             BiPredicate<Sighting, Sighting> apart) {
         History logged = origin == null ? null : origin.history();
         // Of two standbys that were both promoted, the one that has been followed stays the primary while it answers.
@@ -61,7 +61,7 @@ record Survey(
      * @param patient whether a silent server, which may have the slot, is still worth waiting for
      */
     Choice choose(Standing log, boolean patient) throws Stall {
-        Origin origin = log.origin();
+        Provenance origin = Provenance.of(log);
         if (origin == null || origin.resyncs() != source.resyncs()) {
             return origin == null
                     ? new Choice(past(source.describedAt(), forSnapshot()), "it is new")

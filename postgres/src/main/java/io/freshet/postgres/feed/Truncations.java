@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.connect.api.History;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;

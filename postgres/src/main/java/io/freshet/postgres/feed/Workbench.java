@@ -1,5 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Stall;
+import io.freshet.connect.api.Standing;
+import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
@@ -9,30 +13,24 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ExecutionException;
 
-/**
- * What lasts as long as a feeder does, for each of its tries to use.
- *
- * @param shortage says why the node has no room for more rows, or gives null
- */
+/** What lasts as long as a leadership does, for each of its connections to use. */
 record Workbench(
         Env env,
         SourceDef source,
         Slot slot,
         LeaderMark mark,
-        LogWriter log,
+        Connector.Host host,
         Outbox outbox,
         Streaming streaming,
         Servers servers,
         Hastener hastener,
-        CatalogSync catalog,
-        Supplier<@Nullable String> shortage,
-        Consumer<Progress> progress,
-        Consumer<List<String>> leftOut) {
+        Activity activity) {
+    /** Where the committed log stands. */
+    Standing log() {
+        return host.log();
+    }
 
     /** Only the leader has such files, so no majority's disks fill, and they may take half of its reserve. */
     BlockFile newFile() {
@@ -44,10 +42,15 @@ record Workbench(
         return new Sessions(env.config(), mark);
     }
 
-    void checkRoom() throws Stall {
-        String reason = shortage.get();
-        if (reason != null) {
-            throw Stall.stopped(reason);
+    /**
+     * To be called before a slot is made, once the session that will make it is open. A statement that takes the server
+     * from the source after this ends that session before it drops the slot, so none is left behind.
+     */
+    void confirmForSlot() throws Stall, InterruptedException {
+        try {
+            host.confirmSource().get();
+        } catch (ExecutionException e) {
+            throw (Stall) Check.notNull(e.getCause(), "the stall");
         }
     }
 }

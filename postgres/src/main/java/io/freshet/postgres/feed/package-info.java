@@ -1,8 +1,7 @@
 /**
- * What the leader of a PostgreSQL source's log does: it watches the servers, chooses one, takes a snapshot if the log
- * can't be continued, and then feeds it changes. Nothing here is remembered across a failure: each try starts from the
- * log and from what the servers say. It blocks, so it has threads of its own, and reaches the loop only through {@link
- * io.freshet.postgres.feed.LogWriter}.
+ * What capture's commands do on a source's servers: it watches them, chooses one, proves its history, describes its tables and
+ * reads its stream. Nothing here is remembered across a failure: each connection starts from the log and from what the servers
+ * say. It blocks, so it has threads of its own, and it never writes the log.
  */
 @NullMarked
 package io.freshet.postgres.feed;

@@ -11,12 +11,14 @@ import io.freshet.postgres.server.CatalogRows.TableRow;
 import io.freshet.postgres.server.CatalogRows.TypePart;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +105,14 @@ final class Description {
             return Optional.empty();
         }
         List<String> key = keyOf(row, leaves, followed);
-        List<String> objections = objectionsTo(row, leaves, key);
+        Map<Long, List<String>> ownKeys = new HashMap<>();
+        if (table.isPartitioned()
+                && key.isEmpty()
+                && leaves.stream().allMatch(leaf -> families.senderOf(leaf).equals(leaf))) {
+            leaves.forEach(leaf -> ownKeys.put(leaf.oid(), keyOf(rowOf(leaf), List.of(leaf), followed)));
+            ownKeys.values().removeIf(List::isEmpty);
+        }
+        List<String> objections = objectionsTo(row, leaves, leaf -> !key.isEmpty() || ownKeys.containsKey(leaf.oid()));
         problems.addAll(objections);
         return !objections.isEmpty()
                 ? Optional.empty()
@@ -117,7 +126,9 @@ final class Description {
                         row.highestColumn() - columnsOf(table).size(),
                         followed,
                         key,
-                        leaves.stream().map(this::leafOf).toList(),
+                        leaves.stream()
+                                .map(leaf -> leafOf(leaf, ownKeys.get(leaf.oid())))
+                                .toList(),
                         senders,
                         families.heirsOf(table).stream()
                                 .map(heir -> new Layout.Heir(heir.oid(), heir.name()))
@@ -134,13 +145,14 @@ final class Description {
         return published && !primary.isEmpty() && !Set.copyOf(primary).equals(Set.copyOf(key)) ? primary : null;
     }
 
-    private Layout.Leaf leafOf(Node leaf) {
+    private Layout.Leaf leafOf(Node leaf, @Nullable List<String> ownKey) {
         Entry entry = families.entryOf(families.senderOf(leaf));
         return new Layout.Leaf(
                 leaf.oid(),
                 families.stampOf(leaf),
                 entry != null && entry.hasFilter() ? entry.oid() : 0,
-                rowOf(leaf).storage());
+                rowOf(leaf).storage(),
+                ownKey);
     }
 
     private List<String> fieldsOf(Node sender) {
@@ -196,7 +208,7 @@ final class Description {
         return usable ? table.key() : List.of();
     }
 
-    private List<String> objectionsTo(TableRow table, List<Node> leaves, List<String> key) {
+    private List<String> objectionsTo(TableRow table, List<Node> leaves, Predicate<Node> hasKey) {
         String what = "table " + table.sqlName();
         List<String> found = new ArrayList<>();
         if (!table.schemaUsable()) {
@@ -215,7 +227,7 @@ final class Description {
             TableRow row = rowOf(leaf);
             if (leaf.kind().equals("f") || !leaf.logged()) {
                 found.add("partition " + leaf.name() + " is foreign or unlogged, so its changes can't be decoded");
-            } else if (key.isEmpty() && !row.logsWholeRows() && !row.logsNothing()) {
+            } else if (!hasKey.test(leaf) && !row.logsWholeRows() && !row.logsNothing()) {
                 found.add(what + " has no key that is published and logged for all its rows: run ALTER TABLE "
                         + leaf.name() + " REPLICA IDENTITY FULL");
             }

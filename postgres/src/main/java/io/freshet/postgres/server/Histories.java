@@ -1,6 +1,5 @@
 package io.freshet.postgres.server;
 
-import io.freshet.connect.api.History;
 import io.freshet.connect.api.Timeline;
 import io.freshet.plan.SourceDef;
 import java.sql.SQLException;

@@ -64,6 +64,16 @@ public record Layout(String stamp, List<Table> tables) {
             return columns.stream().filter(column -> column.number() == number).findFirst();
         }
 
+        /** Whether it is partitioned, and each change says which partition it is to. */
+        public boolean namesItsLeaves() {
+            return partitioned
+                    && (leaves.isEmpty()
+                            || senders.stream()
+                                    .map(Sender::oid)
+                                    .toList()
+                                    .equals(leaves.stream().map(Leaf::oid).toList()));
+        }
+
         public Optional<Leaf> leaf(long leafOid) {
             return leaves.stream().filter(leaf -> leaf.oid() == leafOid).findFirst();
         }
@@ -105,8 +115,14 @@ public record Layout(String stamp, List<Table> tables) {
      *
      * @param stamp of all that puts it in its table and in the publication
      * @param filter the oid of the publication's entry whose condition its rows must meet, or 0
+     * @param ownKey its key, if its table has none and its changes come under its own name
      */
-    public record Leaf(long oid, String stamp, long filter, Storage storage) {}
+    public record Leaf(
+            long oid,
+            String stamp,
+            long filter,
+            Storage storage,
+            @Nullable List<String> ownKey) {}
 
     /**
      * Where a leaf's rows are.

@@ -153,10 +153,7 @@ public final class Prerequisites {
         require(
                 !isNew || (isPrimary && !alone) || facts.getInt("slots") > 0,
                 label + " needs max_replication_slots raised by 1, and a restart");
-        advise(
-                !isNew || (isPrimary && !alone) || facts.getInt("slots") != 1,
-                label
-                        + " has only one free replication slot, so a table that must be copied again will stall all the source's views: raise max_replication_slots");
+
         if (!isPrimary) {
             require(
                     facts.getBoolean("feedback"),

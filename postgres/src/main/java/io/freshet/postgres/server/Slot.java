@@ -35,13 +35,6 @@ public record Slot(String name) {
         }
     }
 
-    /**
-     * Where a new slot starts.
-     *
-     * @param snapshot names the snapshot that sees exactly the commits up to {@code position}
-     */
-    public record Start(long position, String snapshot) {}
-
     /** The source's slot in the cluster that has this configuration, which must be a node's own. */
     public static Slot of(SourceDef source, ClusterConfig config) {
         String name = source.name().substring(0, Math.min(source.name().length(), NAME_PART));
@@ -77,34 +70,12 @@ public record Slot(String name) {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /**
-     * Makes the slot afresh, which waits for the transactions that are running. The snapshot lasts until the session's
-     * next command.
-     */
-    public Start create(Session session, boolean withSnapshot) throws SQLException, InterruptedException {
+    /** Makes the slot afresh, which waits for the transactions that are running. It has the commits after the position that this gives. */
+    public long create(Session session) throws SQLException, InterruptedException {
         drop(session);
-        return create(session, name, "", withSnapshot);
-    }
-
-    /** Makes a second slot only for its snapshot, as {@link #create} does. It ends with the session. */
-    public static Start createTemporary(Session session) throws SQLException {
-        return create(session, temporaryName(session), " TEMPORARY", true);
-    }
-
-    /** Frees that slot at once. Those who have taken its snapshot keep it. */
-    public static void dropTemporary(Session session) throws SQLException {
-        session.execute("DROP_REPLICATION_SLOT " + temporaryName(session));
-    }
-
-    private static String temporaryName(Session session) throws SQLException {
-        return "freshet_copy_" + session.one("SELECT pg_backend_pid()", row -> row.getInt(1));
-    }
-
-    private static Start create(Session session, String slot, String kind, boolean withSnapshot) throws SQLException {
         return session.one(
-                "CREATE_REPLICATION_SLOT " + slot + kind + " LOGICAL pgoutput (SNAPSHOT '"
-                        + (withSnapshot ? "export" : "nothing") + "')",
-                row -> new Start(Session.parseLsn(row.getString(2)), String.valueOf(row.getString(3))));
+                "CREATE_REPLICATION_SLOT " + name + " LOGICAL pgoutput (SNAPSHOT 'nothing')",
+                row -> Session.parseLsn(row.getString(2)));
     }
 
     public void advance(Session session, long position) throws SQLException {

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.EditEncoder;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.decode.TableCopier;
+import io.freshet.postgres.decode.RowQuery;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.testkit.PostgresServer;
 import java.sql.SQLException;
@@ -21,7 +22,7 @@ class CopyByNameTest {
                 "CREATE TABLE next.t (id int PRIMARY KEY); INSERT INTO next.t VALUES (2)",
                 "CREATE TABLE next.t (id int PRIMARY KEY)"
             })
-    void aCopyFailsRatherThanReadTheTableThatHasTakenItsName(String other) throws SQLException, InterruptedException {
+    void aCopyFailsRatherThanReadTheTableThatHasTakenItsName(String other) throws SQLException {
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
             session.execute(
                     "CREATE SCHEMA live; CREATE SCHEMA next; " + other + "; CREATE TABLE live.t (id int PRIMARY KEY);"
@@ -29,13 +30,15 @@ class CopyByNameTest {
             List<Followed> tables = Schema.first(
                     new SourceDef(1, "shop", List.of(), "p", 0, 0),
                     Publication.describe(session, "p").layout());
-            TableCopier before = new TableCopier(tables, session);
-            before.work(session, (_, _) -> {});
-            assertThat(before.rows()).isOne();
+            Followed table = tables.getFirst();
+            RowQuery query = RowQuery.of(session, table.published());
+            EditEncoder encoder = table.encoderFor(table.published().oid(), table.columnNames());
+            assertThat(query.read(table.columnNames(), "true", encoder, 1000, true)
+                            .rows())
+                    .isOne();
 
-            TableCopier after = new TableCopier(tables, session);
             session.execute("ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live");
-            assertThatThrownBy(() -> after.work(session, (_, _) -> {}))
+            assertThatThrownBy(() -> query.read(table.columnNames(), "true", encoder, 1000, true))
                     .hasMessageContaining("another table has taken the name live.t");
         }
     }

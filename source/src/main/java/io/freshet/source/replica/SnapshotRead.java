@@ -3,6 +3,7 @@ package io.freshet.source.replica;
 import io.freshet.core.KeyRange;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.source.Selection;
 import io.freshet.source.log.Changes;
@@ -82,7 +83,10 @@ final class SnapshotRead implements ActiveRead {
         this.table = read.table();
         this.place = Math.max(firstPlace, read.place());
         for (Selection.TableColumns selected : projector.selection().tables()) {
-            anyPurged |= database.table(selected.tableId()).isPurged();
+            TableDef definition = database.table(selected.tableId()).definition();
+            // A captured table has no past from before it was last whole, since a copy takes no position.
+            anyPurged |= database.table(selected.tableId()).isPurged()
+                    || (definition != null && position < definition.copiedAt());
             oldRows.computeIfAbsent(selected.tableId(), _ -> new Overlay(false));
             tables.add(database.table(selected.tableId()).image());
         }

@@ -34,15 +34,49 @@ final class CapturedTables {
         Codec<Preface> CODEC = Codec.of(Preface.class);
 
         @Tag(1)
-        record V1(Standing standing) implements Preface {}
+        record V1(EarlierStanding standing) implements Preface {}
+
+        @Tag(2)
+        record V2(Standing standing, Revision.Snapshot snapshot, long soundFrom, List<PartCopy> copies)
+                implements Preface {}
+    }
+
+    /** A {@link Standing} up to format 4. */
+    private record EarlierStanding(
+            long head,
+            long lastCommit,
+            @Nullable EarlierOrigin origin,
+            @Nullable String invalid,
+            Map<Long, Integer> widestRows,
+            @Nullable Long misfitTable,
+            @Nullable Mark mark,
+            @Nullable String stop) {
+        Preface.V2 converted() {
+            return new Preface.V2(
+                    new Standing(
+                            head,
+                            lastCommit,
+                            origin == null ? null : origin.converted(),
+                            invalid,
+                            widestRows,
+                            misfitTable,
+                            mark,
+                            stop),
+                    Revision.Snapshot.NONE,
+                    origin == null ? 0 : origin.describedAt(),
+                    List.of());
+        }
     }
 
     private static final LogPoint START = new LogPoint(0, 0, 0);
 
     private final EntryWindow window;
     private final Housekeeper housekeeper;
+    private final PartCopies copies = new PartCopies();
     private Database database = new Database(Database.Use.REPLICA, START);
-    private Resolver resolver = new Resolver(database, Map.of());
+    private Resolver resolver = new Resolver(database, copies, Map.of());
+    private Revision.Snapshot snapshot = Revision.Snapshot.NONE;
+    private long soundFrom;
     private long lastCommit;
     private @Nullable Origin origin;
     private @Nullable String invalid;
@@ -65,7 +99,25 @@ final class CapturedTables {
 
     Standing standing() {
         return new Standing(
-                database.point().head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, mark, stop);
+                resolver.head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, mark, stop);
+    }
+
+    List<PartCopy> copies() {
+        return copies.all();
+    }
+
+    Revision.Snapshot snapshot() {
+        return snapshot;
+    }
+
+    /** See {@link Revision#soundFrom}. */
+    long soundFrom() {
+        return soundFrom;
+    }
+
+    /** Whether every table that can be read is as the upstream had it at the head. */
+    boolean isSettled() {
+        return snapshot == Revision.Snapshot.NONE && !copies.anyBeside();
     }
 
     /** Applies a command, and gives the entry that replicas get for it, if any. */
@@ -85,7 +137,8 @@ final class CapturedTables {
 
     Checkpoint checkpoint() {
         DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT).after(window);
-        Deque<byte[]> preface = new ArrayDeque<>(List.of(Preface.CODEC.encode(new Preface.V1(standing()))));
+        Deque<byte[]> preface = new ArrayDeque<>(
+                List.of(Preface.CODEC.encode(new Preface.V2(standing(), snapshot, soundFrom, copies.all()))));
         return new Checkpoint() {
             @Override
             public byte @Nullable [] nextPiece() {
@@ -106,10 +159,12 @@ final class CapturedTables {
 
     Restore restore() {
         // The old tables go first, so that the heap need not hold both.
-        install(new Database(Database.Use.REPLICA, START), Standing.EMPTY);
+        install(
+                new Database(Database.Use.REPLICA, START),
+                new Preface.V2(Standing.EMPTY, Revision.Snapshot.NONE, 0, List.of()));
         DatabaseLoader loader = new DatabaseLoader(Database.Use.REPLICA);
         return new Restore() {
-            private @Nullable Standing standing;
+            private Preface.@Nullable V2 preface;
 
             @Override
             public void open(List<DiskMap> maps) {
@@ -123,16 +178,19 @@ final class CapturedTables {
 
             @Override
             public void accept(byte[] piece) {
-                if (standing != null) {
+                if (preface != null) {
                     loader.accept(piece);
-                } else if (Preface.CODEC.decode(piece) instanceof Preface.V1(Standing saved)) {
-                    standing = saved;
+                } else {
+                    preface = switch (Preface.CODEC.decode(piece)) {
+                        case Preface.V1(EarlierStanding earlier) -> earlier.converted();
+                        case Preface.V2 saved -> saved;
+                    };
                 }
             }
 
             @Override
             public void finish() {
-                install(loader.finish(), Check.notNull(standing, "the checkpoint's preface"));
+                install(loader.finish(), Check.notNull(preface, "the checkpoint's preface"));
                 // The latest entries would have those rows too.
                 if (!resolver.shortenOvergrownRows()) {
                     loader.restore(window);
@@ -143,7 +201,17 @@ final class CapturedTables {
 
     private @Nullable LogEntry entryOf(Command command) {
         return switch (command) {
-            case Command.Commits _, Command.Piece _, Command.Seal _, Command.Follow _, Command.Fill _
+            case Command.Commits _,
+                    Command.Piece _,
+                    Command.Seal _,
+                    Command.Follow _,
+                    Command.Fill _,
+                    Command.Settle _,
+                    Command.Chunk _,
+                    Command.Copied _,
+                    Command.Purge _,
+                    Command.Merge _,
+                    Command.Recopy _
             when invalid != null -> null;
             case Command.Commits commits -> {
                 LogEntry.SparseCommits entry = resolver.commit(commits);
@@ -161,12 +229,48 @@ final class CapturedTables {
                 yield seal(seal.position());
             }
             case Command.Replace replace -> {
-                origin = replace.origin();
-                invalid = null;
-                misfitTable = null;
-                mark = null;
-                stop = null;
-                yield seal(replace.position());
+                follow(replace.origin());
+                yield restartAt(replace.position());
+            }
+            case Command.Restart restart -> {
+                copies.clear();
+                revise(restart.revision());
+                yield restartAt(restart.position());
+            }
+            case Command.Revise(Revision revision, boolean mends) -> {
+                if (mends) {
+                    mend();
+                }
+                if (invalid == null) {
+                    revise(revision);
+                }
+                yield null;
+            }
+            case Command.Settle(Revision revision) -> {
+                Check.that(
+                        database.point().head() == resolver.head(),
+                        "position %d has been used",
+                        database.point().head());
+                revise(revision);
+                yield database.firstPiece() == 0
+                        ? null
+                        : new LogEntry.SparseSeal(database.firstPiece(), resolver.head() + 1);
+            }
+            case Command.Recopy recopy -> {
+                recopy(recopy.started(), recopy.ended());
+                yield null;
+            }
+            case Command.Chunk chunk -> resolver.chunk(chunk);
+            case Command.Copied copied -> {
+                copies.put(copies.withId(copied.copy()).after(copied));
+                yield null;
+            }
+            case Command.Purge purge -> resolver.purge(purge);
+            case Command.Merge merge -> resolver.merge(merge);
+            case Command.Abandon _ -> {
+                copies.clear();
+                origin = null;
+                yield null;
             }
             case Command.Discard _ -> new LogEntry.Discard();
             case Command.Define define -> {
@@ -178,9 +282,8 @@ final class CapturedTables {
                 yield new LogEntry.Forget(tableId);
             }
             case Command.Resume resume -> {
-                origin = resume.origin();
-                invalid = misfitTable == null ? invalid : null;
-                misfitTable = null;
+                follow(resume.origin());
+                mend();
                 yield null;
             }
             case Command.Delivered(long sequence) -> {
@@ -192,7 +295,7 @@ final class CapturedTables {
                 yield null;
             }
             case Command.Follow follow -> {
-                origin = follow.origin();
+                follow(follow.origin());
                 yield null;
             }
             case Command.Invalidate invalidate -> {
@@ -201,6 +304,36 @@ final class CapturedTables {
                 yield null;
             }
         };
+    }
+
+    private void revise(Revision revision) {
+        origin = revision.origin();
+        snapshot = revision.snapshot();
+        soundFrom = revision.soundFrom();
+        recopy(revision.started(), revision.ended());
+    }
+
+    private void recopy(List<PartCopy> started, List<Long> ended) {
+        ended.forEach(copies::remove);
+        started.forEach(copies::put);
+    }
+
+    private void follow(EarlierOrigin earlier) {
+        origin = earlier.converted();
+        soundFrom = earlier.describedAt();
+    }
+
+    private void mend() {
+        invalid = misfitTable == null ? invalid : null;
+        misfitTable = null;
+    }
+
+    private LogEntry restartAt(long position) {
+        invalid = null;
+        misfitTable = null;
+        mark = null;
+        stop = null;
+        return seal(position);
     }
 
     private LogEntry noteMisfit(LogEntry entry) {
@@ -218,9 +351,14 @@ final class CapturedTables {
                 : new LogEntry.SparseSeal(database.firstPiece(), position);
     }
 
-    private void install(Database restored, Standing standing) {
+    private void install(Database restored, Preface.V2 preface) {
+        Standing standing = preface.standing();
+        snapshot = preface.snapshot();
+        soundFrom = preface.soundFrom();
+        copies.clear();
+        preface.copies().forEach(copies::put);
         database = restored;
-        resolver = new Resolver(restored, standing.widestRows());
+        resolver = new Resolver(restored, copies, standing.widestRows());
         lastCommit = standing.lastCommit();
         origin = standing.origin();
         invalid = standing.invalid();

@@ -2,12 +2,10 @@ package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Mark;
-import io.freshet.connect.api.Origin;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.TableDef;
-import io.freshet.source.log.Changes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the voters agree on. The edits are in the format of {@link Edits}. */
@@ -28,22 +26,7 @@ public sealed interface Command {
             int[] ends,
             byte[] edits,
             long upto,
-            @Nullable Mark mark) implements Command {
-        /** Adds what is to stand for the edits of the transaction at a position. */
-        public interface Rewriter {
-            void rewrite(Changes edits, long position, RowBuilder out);
-        }
-
-        public Commits rewritten(Rewriter rewriter) {
-            RowBuilder out = new RowBuilder();
-            int[] newEnds = new int[ends.length];
-            for (int i = 0; i < ends.length; i++) {
-                rewriter.rewrite(new Changes(edits, i == 0 ? 0 : ends[i - 1], ends[i]), positions[i], out);
-                newEnds[i] = out.length();
-            }
-            return new Commits(positions, xids, newEnds, out.toBytes(), upto, mark);
-        }
-    }
+            @Nullable Mark mark) implements Command {}
 
     /** Part of a big transaction. */
     @Tag(2)
@@ -53,21 +36,21 @@ public sealed interface Command {
     @Tag(3)
     record Seal(long position, int xid, @Nullable Mark mark) implements Command {}
 
-    /** Rows of a snapshot, as inserts. Only those that differ from the stored ones become changes. */
+    /** Up to format 4: rows of a snapshot, as inserts. Only those that differ from the stored ones become changes. */
     @Tag(4)
     record Load(byte[] edits) implements Command {}
 
     /**
-     * Deletes the rows whose keys' places are in {@code [from, to)}, as part of a big transaction or a snapshot.
+     * Deletes the rows whose keys' places are in {@code [from, to)}, as part of a big transaction.
      *
-     * @param sparesLoaded whether the rows that the snapshot has loaded stay
+     * @param sparesLoaded up to format 4: whether the rows that a snapshot has loaded stay
      */
     @Tag(5)
     record Sweep(long tableId, long from, long to, boolean sparesLoaded) implements Command {}
 
-    /** Makes the snapshot the tables' contents, in one step. */
+    /** Up to format 4: makes the snapshot the tables' contents, in one step. */
     @Tag(6)
-    record Replace(long position, Origin origin) implements Command {}
+    record Replace(long position, EarlierOrigin origin) implements Command {}
 
     /** Forgets a big transaction or snapshot that was never finished. */
     @Tag(7)
@@ -76,15 +59,15 @@ public sealed interface Command {
     @Tag(8)
     record Define(TableDef table) implements Command {}
 
-    /** What follows comes from this origin, which continues the last. */
+    /** Up to format 4: what follows comes from this origin, which continues the last. */
     @Tag(9)
-    record Follow(Origin origin) implements Command {}
+    record Follow(EarlierOrigin origin) implements Command {}
 
     /** The changes can't say what became of the tables, so nothing more is taken until a new snapshot. */
     @Tag(10)
     record Invalidate(String reason) implements Command {}
 
-    /** Edits of a table that is being copied. Nothing reads it yet, so they take effect at once, with no position. */
+    /** Edits of a part that is being copied. Nothing reads it yet, so they take effect at once, with no position. */
     @Tag(11)
     record Fill(long tableId, byte[] edits) implements Command {}
 
@@ -94,13 +77,53 @@ public sealed interface Command {
 
     /** A {@link Follow} of an origin that has replaced the table which stopped the log. */
     @Tag(13)
-    record Resume(Origin origin) implements Command {}
+    record Resume(EarlierOrigin origin) implements Command {}
 
-    /** The server has lost what the log has. That stays so whatever it says later, until a {@link Replace}. */
+    /** The server has lost what the log has. That stays so whatever it says later, until a {@link Restart}. */
     @Tag(14)
     record Stop(String reason) implements Command {}
 
     /** A replica has synced the entries up to this sequence number, so the voters need not keep them. */
     @Tag(20)
     record Delivered(long sequence) implements Command {}
+
+    /** A log that one table has stopped takes it only if it {@code mends} that, by replacing the table. */
+    @Tag(21)
+    record Revise(Revision revision, boolean mends) implements Command {}
+
+    /** Gives up every copy, and goes on with a stream that has the commits after a position. */
+    @Tag(22)
+    record Restart(long position, Revision revision) implements Command {}
+
+    /** Commits the {@link Merge}s since the last seal or discard, just after the head. */
+    @Tag(23)
+    record Settle(Revision revision) implements Command {}
+
+    /** Inserts from a chunk that sees every change up to a position, and none beyond the head. */
+    @Tag(24)
+    record Chunk(long copy, long after, byte[] edits) implements Command {}
+
+    /** The log has had the rows whose addresses are in {@code [from, to)}, and there was none from {@code end} on. */
+    @Tag(25)
+    record Copied(long copy, long segment, long from, long to, long end, long rows) implements Command {}
+
+    /** Deletes the rows of the parts that are {@linkplain PartCopy#isPurging purging}, at some places, with no position. */
+    @Tag(26)
+    record Purge(long tableId, long from, long to) implements Command {}
+
+    /**
+     * Gives a table the rows that have been copied {@linkplain PartCopy#beside beside} it, at some places.
+     *
+     * @param wholly whether its rows of all other parts go
+     */
+    @Tag(27)
+    record Merge(long tableId, long from, long to, boolean wholly) implements Command {}
+
+    /** Gives up a snapshot whose history has been lost before anything of it was shown. The log is then as if new. */
+    @Tag(28)
+    record Abandon() implements Command {}
+
+    /** Starts and ends copies, as a {@link Revision} does. */
+    @Tag(29)
+    record Recopy(List<PartCopy> started, List<Long> ended) implements Command {}
 }

@@ -4,6 +4,7 @@ import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.Check;
+import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
@@ -15,6 +16,7 @@ import io.freshet.source.state.Table;
 import io.freshet.source.voter.Feeds;
 import io.freshet.source.wire.FeedProtocol;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,12 +76,7 @@ public final class Intake {
         });
     }
 
-    /** The tables may have had other rows before this position than the log says. A later leader must judge that anew. */
-    public void doubtUpTo(long position) {
-        verdicts.onDoubt(position);
-    }
-
-    /** The same, for the positions after the one and up to the other. */
+    /** Takes no position for a moment that is after the one and up to the other. A later leader must judge that anew. */
     public void doubtBetween(long after, long upto) {
         verdicts.onGap(after, upto);
     }
@@ -118,11 +115,53 @@ public final class Intake {
                 .toList();
     }
 
-    /** The most rows that a sweep of this table can meet. */
+    public @Nullable TableDef definition(long tableId) {
+        Table table = tables.database().find(tableId);
+        return table == null ? null : table.definition();
+    }
+
+    /** How many positions this leader has let the probe take for moments. */
+    public long momentsFound() {
+        return verdicts.found();
+    }
+
+    /** The ids of all tables that take room, whether or not they are defined. */
+    public List<Long> tableIds() {
+        return tables.database().tables().stream().map(Table::id).toList();
+    }
+
     public long rowsOf(long tableId) {
+        Table table = tables.database().find(tableId);
+        return table == null ? 0 : table.rowCount();
+    }
+
+    /** How many of a table's rows the big transaction on its way has changed. */
+    public long stagedRowsOf(long tableId) {
         Overlay staged = tables.database().staged(tableId);
-        return tables.database().table(tableId).rowCount()
-                + (staged == null ? 0 : staged.entries().size());
+        return staged == null ? 0 : staged.entries().size();
+    }
+
+    /** Up to this many of a table's keys. */
+    public List<byte[]> keysOf(long tableId, int most) {
+        List<byte[]> keys = new ArrayList<>();
+        Table table = tables.database().find(tableId);
+        for (long place = 0; table != null && place < RowMapView.END && keys.size() < most; ) {
+            place = table.view().scanPage(place, RowMapView.END, (key, _) -> keys.add(key.toBytes()));
+        }
+        return keys.subList(0, Math.min(most, keys.size()));
+    }
+
+    public List<PartCopy> copies() {
+        return tables.copies();
+    }
+
+    public Revision.Snapshot snapshot() {
+        return tables.snapshot();
+    }
+
+    /** See {@link Revision#soundFrom}. */
+    public long soundFrom() {
+        return tables.soundFrom();
     }
 
     void feedFrom(Function<Intake, Feeder> feeders) {
@@ -179,12 +218,13 @@ public final class Intake {
     private void judge() {
         verdicts.judge(
                 tables.standing(),
+                tables.isSettled() ? tables.soundFrom() : Long.MAX_VALUE,
                 status.primary() == null ? null : status.primary().timeline());
     }
 
     private SourceProbe.Summary summary() {
         Map<Long, Long> rowCounts = new TreeMap<>();
-        tables.database().tables().forEach(table -> rowCounts.put(table.id(), table.rowCount()));
+        definitions().forEach(table -> rowCounts.put(table.id(), rowsOf(table.id())));
         return new SourceProbe.Summary(tables.standing().head(), rowCounts);
     }
 }

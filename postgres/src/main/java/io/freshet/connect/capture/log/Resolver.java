@@ -1,6 +1,7 @@
 package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Keys;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +30,10 @@ import org.jspecify.annotations.Nullable;
  * that the server changed a table without saying so. Then nothing of its transaction takes effect.
  */
 final class Resolver {
-    /** The rows as the edits so far have left them. */
-    private interface Rows {
-        @Nullable
-        Slice get(long tableId, Slice key);
-
-        void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow);
-    }
 
     private final Database database;
+    private final PartCopies copies;
+    private final Sweeper sweeper;
     private final RowBuilder changes = new RowBuilder();
     private final RowBuilder scratch = new RowBuilder();
     private @Nullable Long misfit;
@@ -44,10 +41,17 @@ final class Resolver {
     private Map<Long, Integer> widestRows;
     private final Long2IntMap widest = new Long2IntOpenHashMap();
 
-    Resolver(Database database, Map<Long, Integer> widestRows) {
+    Resolver(Database database, PartCopies copies, Map<Long, Integer> widestRows) {
+        this.copies = copies;
+        this.sweeper = new Sweeper(database, copies);
         this.database = database;
         this.widestRows = widestRows;
         widest.putAll(widestRows);
+    }
+
+    /** The log has every commit of the upstream's up to here. An odd position is one of capture's own. */
+    long head() {
+        return database.point().head() & ~1L;
     }
 
     /** The map is never changed, so any thread may have it. */
@@ -125,6 +129,32 @@ final class Resolver {
         return new LogEntry.Fill(changes.toBytes());
     }
 
+    LogEntry.Fill chunk(Command.Chunk chunk) {
+        start();
+        PartCopy copy = copies.withId(chunk.copy());
+        Confluence confluence = new Confluence(copy, stored());
+        BinaryOperator<Slice> complete =
+                (partial, row) -> measured(copy.tableId(), complete(copy.tableId(), partial, row));
+        for (Changes insert = Changes.of(chunk.edits()); insert.next(); ) {
+            confluence.fill(
+                    insert.key(),
+                    measured(copy.tableId(), Check.notNull(insert.newRow(), "a chunk's row")),
+                    chunk.after(),
+                    complete);
+        }
+        return new LogEntry.Fill(changes.toBytes());
+    }
+
+    LogEntry.Fill purge(Command.Purge purge) {
+        byte[] deletes = sweeper.purge(purge);
+        Changes.of(deletes).forEach(database::write);
+        return new LogEntry.Fill(deletes);
+    }
+
+    LogEntry.Piece merge(Command.Merge merge) {
+        return new LogEntry.Piece(emptyAmong(merge.tableId()), sweeper.merge(merge));
+    }
+
     private Rows stored() {
         return new Rows() {
             @Override
@@ -134,6 +164,7 @@ final class Resolver {
 
             @Override
             public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+                Changes.append(changes, tableId, key, oldRow, newRow);
                 database.write(tableId, key, oldRow, newRow);
             }
         };
@@ -153,16 +184,17 @@ final class Resolver {
 
             @Override
             public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+                Changes.append(changes, tableId, key, oldRow, newRow);
                 own.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, oldRow != null, newRow);
             }
         });
-        return finishPiece(own.keySet().longStream().sorted().toArray());
+        return new LogEntry.Piece(emptyAmong(own.keySet().longStream().sorted().toArray()), changes.toBytes());
     }
 
     /** A snapshot's rows are all of one table, and each key comes once, if it has keys. */
     LogEntry.Piece load(byte[] edits) {
         Changes first = Changes.of(edits);
-        if (first.next() && isKeyless(first.tableId())) {
+        if (first.next() && isDigest(first)) {
             return piece(edits);
         }
         start();
@@ -174,27 +206,15 @@ final class Resolver {
             if (row.equals(stored)) {
                 database.stageUnchanged(edit.tableId(), key, row);
             } else {
-                measure(edit.tableId(), row);
-                Changes.append(changes, edit.tableId(), key, stored, row);
+                Changes.append(changes, edit.tableId(), key, stored, measured(edit.tableId(), row));
             }
             tables = tables.length == 0 ? new long[] {edit.tableId()} : tables;
         }
-        return finishPiece(tables);
+        return new LogEntry.Piece(emptyAmong(tables), changes.toBytes());
     }
 
     LogEntry.Piece sweep(Command.Sweep sweep) {
-        start();
-        Overlay staged = database.staged(sweep.tableId());
-        TableView stored = database.table(sweep.tableId()).view();
-        TableView rows = staged == null ? stored : stored.under(staged);
-        for (long place = sweep.from(); place < sweep.to(); ) {
-            place = rows.scanPage(place, sweep.to(), (key, row) -> {
-                if (!sweep.sparesLoaded() || staged == null || !staged.covers(key)) {
-                    Changes.append(changes, sweep.tableId(), key, row, null);
-                }
-            });
-        }
-        return finishPiece(new long[0]);
+        return new LogEntry.Piece(new long[0], sweeper.sweep(sweep));
     }
 
     private void start() {
@@ -203,19 +223,22 @@ final class Resolver {
     }
 
     /** An overlay on an empty table becomes that table, so it must be one that keeps no tombstones. */
-    private LogEntry.Piece finishPiece(long[] tables) {
-        long[] empty = Arrays.stream(tables)
+    private long[] emptyAmong(long... tables) {
+        return Arrays.stream(tables)
                 .filter(id -> database.staged(id) == null && database.table(id).rowCount() == 0)
                 .toArray();
-        return new LogEntry.Piece(empty, changes.toBytes());
     }
 
     private boolean resolve(Changes edits, Rows rows) {
         while (edits.next()) {
             long table = edits.tableId();
-            if (isKeyless(table)
-                    ? !resolveDuplicate(edits, rows)
-                    : !resolve(table, edits.oldRow(), edits.key(), edits.newRow(), rows)) {
+            PartCopy copy = copies.of(table, edits.key());
+            boolean fits = copy != null
+                    ? resolveCopied(edits, new Confluence(copy, rows))
+                    : isDigest(edits)
+                            ? resolveDuplicate(edits, rows)
+                            : resolve(table, edits.oldRow(), edits.key(), edits.newRow(), rows);
+            if (!fits) {
                 misfit = table;
                 return false;
             }
@@ -223,9 +246,29 @@ final class Resolver {
         return true;
     }
 
-    private boolean isKeyless(long tableId) {
-        TableDef definition = database.table(tableId).definition();
-        return definition != null && definition.primaryKey().isEmpty();
+    private boolean isDigest(Changes edit) {
+        TableDef definition = database.table(edit.tableId()).definition();
+        return definition != null && Keys.isDigest(definition, edit.key());
+    }
+
+    /** The row that it changes may not have come yet. */
+    private boolean resolveCopied(Changes edit, Confluence confluence) {
+        long table = edit.tableId();
+        Slice oldKey = edit.oldRow();
+        Slice row = edit.newRow();
+        if (confluence.copy().part().counted()) {
+            confluence.changeCounted(oldKey, edit.key(), row == null ? null : measured(table, row));
+            return true;
+        }
+        Slice known = oldKey == null ? null : confluence.known(oldKey);
+        if (row != null && known != null) {
+            row = completeIfFits(table, row, known);
+            if (row == null) {
+                return false;
+            }
+        }
+        confluence.change(oldKey, edit.key(), row == null ? null : measured(table, row), head());
+        return true;
     }
 
     private boolean resolveDuplicate(Changes edit, Rows rows) {
@@ -242,23 +285,28 @@ final class Resolver {
         boolean keepsKey = key.equals(oldKey);
         if ((oldKey != null && stored == null)
                 || (!keepsKey && rows.get(table, key) != null)
-                || (sent != null && !Edits.canComplete(sent, stored))) {
+                || (sent != null && stored == null && !Edits.canComplete(sent, null))) {
             return false;
         }
         Slice oldRow = stored == null ? null : stored.copy();
-        Slice newRow = sent == null || oldRow == null ? sent : complete(table, sent, oldRow);
-        // Only a new copy can bring that value.
-        if (sent != null
-                && newRow != null
-                && newRow.length() != sent.length()
-                && Edits.makesRoomForRefused(sent, newRow)) {
+        Slice newRow = sent == null || oldRow == null ? sent : completeIfFits(table, sent, oldRow);
+        if (sent != null && newRow == null) {
             return false;
         }
         if (oldKey != null && !keepsKey) {
-            change(table, oldKey, oldRow, null, rows);
+            rows.write(table, oldKey, oldRow, null);
         }
-        change(table, key, keepsKey ? oldRow : null, newRow, rows);
+        rows.write(table, key, keepsKey ? oldRow : null, newRow == null ? null : measured(table, newRow));
         return true;
+    }
+
+    /** Null if the old row lacks a value that was left alone, or has refused one for which there is now room. Only a new copy can bring that. */
+    private @Nullable Slice completeIfFits(long table, Slice sent, Slice oldRow) {
+        if (!Edits.canComplete(sent, oldRow)) {
+            return null;
+        }
+        Slice whole = complete(table, sent, oldRow);
+        return whole.length() != sent.length() && Edits.makesRoomForRefused(sent, whole) ? null : whole;
     }
 
     /** The limit on a row counts the values that an update has left alone. */
@@ -272,16 +320,11 @@ final class Resolver {
         return Edits.complete(Edits.shorten(definition, sent, excess), oldRow, scratch);
     }
 
-    private void change(long table, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow, Rows rows) {
-        Changes.append(changes, table, key, oldRow, newRow);
-        rows.write(table, key, oldRow, newRow);
-        measure(table, newRow);
-    }
-
-    private void measure(long table, @Nullable Slice row) {
-        if (row != null && row.length() > widest.get(table)) {
+    private Slice measured(long table, Slice row) {
+        if (row.length() > widest.get(table)) {
             widest.put(table, row.length());
             widestRows = new TreeMap<>(widest);
         }
+        return row;
     }
 }

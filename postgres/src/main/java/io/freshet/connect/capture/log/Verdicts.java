@@ -19,13 +19,16 @@ final class Verdicts {
     private final List<Question> open = new ArrayList<>();
     private RecentCommits recent;
     private long tickets;
+    private long found;
     /** The decoding server has been asked for its timeline since the questions up to this one came. */
     private long witnessed;
 
-    private long doubtedUpTo;
-
     Verdicts(long head) {
         this.recent = new RecentCommits(head);
+    }
+
+    long found() {
+        return found;
     }
 
     /** Takes a question, and gives its ticket. */
@@ -42,9 +45,9 @@ final class Verdicts {
                 }
             }
             case Command.Seal seal when seal.position() <= head -> recent.add(seal.position(), seal.xid());
-            case Command.Replace _ -> {
+            case Command.Restart _ -> {
                 recent = new RecentCommits(head);
-                doubtedUpTo = 0;
+
                 // The views may have yet to be planned for these tables.
                 witnessed = 0;
             }
@@ -57,11 +60,6 @@ final class Verdicts {
         open.forEach(question -> question.link()
                 .send(new CaptureProtocol.Judged(question.readings().id(), new Verdict.Moved())));
         open.clear();
-    }
-
-    /** Takes no earlier position for a moment. */
-    void onDoubt(long position) {
-        doubtedUpTo = Math.max(doubtedUpTo, position);
     }
 
     /** Takes no position for a moment that is after the one and up to the other. */
@@ -77,12 +75,14 @@ final class Verdicts {
     /**
      * Answers what can be answered.
      *
+     * @param soundFrom the first position that may be taken for a moment
      * @param latest the latest timeline that any server has been seen on
      */
-    void judge(Standing log, @Nullable Timeline latest) {
+    void judge(Standing log, long soundFrom, @Nullable Timeline latest) {
         open.removeIf(question -> {
-            Verdict verdict = verdictOn(question, log, latest);
+            Verdict verdict = verdictOn(question, log, soundFrom, latest);
             if (verdict != null) {
+                found += verdict instanceof Verdict.Moved ? 0 : 1;
                 question.link()
                         .send(new CaptureProtocol.Judged(question.readings().id(), verdict));
             }
@@ -90,7 +90,7 @@ final class Verdicts {
         });
     }
 
-    private @Nullable Verdict verdictOn(Question question, Standing log, @Nullable Timeline latest) {
+    private @Nullable Verdict verdictOn(Question question, Standing log, long soundFrom, @Nullable Timeline latest) {
         CaptureProtocol.Readings readings = question.readings();
         Origin origin = log.origin();
         if (origin == null
@@ -101,7 +101,7 @@ final class Verdicts {
         if (question.ticket() > witnessed || log.head() < readings.second()) {
             return null;
         }
-        long knownAfter = Math.max(recent.knownAfter(), Math.max(origin.describedAt(), doubtedUpTo));
+        long knownAfter = Math.max(recent.knownAfter(), soundFrom);
         if (!origin.timeline().equals(readings.timeline()) || readings.second() < knownAfter) {
             return new Verdict.Moved();
         }

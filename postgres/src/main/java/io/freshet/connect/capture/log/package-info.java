@@ -1,9 +1,8 @@
 /**
- * A PostgreSQL source's replicated log. Its leader is fed what logical decoding says; every voter turns that into the
+ * A followed source's replicated log. Its leader is fed the upstream's changes and chunks; every voter turns those into the
  * entries of a built-in source, with whole old and new rows, so that the same replicas can serve them.
  *
- * <p>The log up to its head is always a prefix of one timeline's history. All of this runs on the group's loop, and
- * knows nothing of JDBC or threads.
+ * <p>The log up to its head is always a prefix of one timeline's history. All of this runs on the group's loop.
  */
 @NullMarked
 package io.freshet.connect.capture.log;

@@ -1,0 +1,34 @@
+package io.freshet.connect.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a stream carries, in the order of the commits. Where one has {@code committed}, that is just before its commit's position. */
+@SuppressWarnings("ArrayRecordComponent") // None is compared.
+public sealed interface Change {
+    /**
+     * Whole transactions.
+     *
+     * @param ids the upstream's for them, as a {@link Visibility} has them
+     * @param ends where each one's {@link Edits} end
+     * @param upto there is no other up to here
+     * @param mark the last commit that has been decoded, if any has since the last change
+     */
+    record Transactions(
+            long[] positions,
+            int[] ids,
+            int[] ends,
+            byte[] edits,
+            long upto,
+            @Nullable Mark mark) implements Change {}
+
+    /** Part of a big transaction. No other comes before its {@link Seal}. */
+    record Piece(byte[] edits, long committed) implements Change {}
+
+    /** The big transaction on its way deletes all the rows of a table that is one part. */
+    record Truncation(long tableId, long committed) implements Change {}
+
+    record Seal(Mark mark) implements Change {}
+
+    /** The tables may not be as the upstream had them, at the positions after the one and up to the other. */
+    record Gap(long after, long upto) implements Change {}
+}

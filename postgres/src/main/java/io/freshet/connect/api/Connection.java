@@ -1,0 +1,44 @@
+package io.freshet.connect.api;
+
+import io.freshet.plan.Catalog;
+
+/**
+ * One try at following one server: capture's commands. They are given on the loop and never block. Any of them may be answered
+ * with {@link Observation.Ended}, which is the last that is heard.
+ */
+public interface Connection {
+    /**
+     * After {@link Observation.Lost}: starts a new stream at the upstream's present, and describes its tables. The answer is
+     * {@link Observation.Restarted}.
+     *
+     * @param after the stream must start beyond this position
+     * @param forgotten whether views may hold rows that the log's tables never had, so that no table may keep its id
+     */
+    void restart(Catalog catalog, long after, boolean forgotten);
+
+    /**
+     * Asks for the next {@link Observation.Batch}, which comes within about 100 ms even if it is empty.
+     *
+     * @param origin the log's, which capture changes only while no batch is asked for
+     */
+    void stream(Origin origin);
+
+    /** Has a batch come as soon as the stream has reached a position, and makes an idle upstream get there. */
+    void expedite(long position);
+
+    /** Reads a chunk, beside the stream and other chunks. The answer is {@link Observation.Read} or {@link Observation.Refused}. */
+    void snapshot(Chunk chunk);
+
+    /**
+     * Takes a snapshot that lasts, for the chunks of a {@linkplain Part#counted counted} part. The answer is
+     * {@link Observation.Pinned} or {@link Observation.Refused}.
+     *
+     * @param after it must see every change to the part up to here
+     */
+    void pin(long request, Part part, long after);
+
+    /** Lets that snapshot go, whether or not it has been taken. */
+    void unpin(long request);
+
+    void close();
+}

@@ -1,0 +1,37 @@
+package io.freshet.connect.api;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
+
+/**
+ * The keys in {@link Edits} are the connector's own bytes. That of a row with no key is a digest of its values. A table that
+ * has several {@link Part}s puts a tag before each.
+ */
+public final class Keys {
+    /** The tag of keys that have none. */
+    public static final long WHOLE = 0;
+
+    private Keys() {}
+
+    /** The tag for a part's positive number. */
+    public static long tag(long number, boolean counted) {
+        return number << 1 | (counted ? 1 : 0);
+    }
+
+    /** Starts a key. What follows may not start with a NULL. */
+    public static RowBuilder start(RowBuilder key, long tag) {
+        return tag == WHOLE ? key.clear() : key.clear().addNull().addWord(tag);
+    }
+
+    public static long tagOf(Slice key) {
+        return key.data()[key.offset()] == RowFormat.NULL ? RowFormat.word(key.data(), key.offset() + 1) : WHOLE;
+    }
+
+    /** Whether a key of this table is a digest. */
+    public static boolean isDigest(TableDef table, Slice key) {
+        long tag = tagOf(key);
+        return tag == WHOLE ? table.primaryKey().isEmpty() : (tag & 1) == 1;
+    }
+}

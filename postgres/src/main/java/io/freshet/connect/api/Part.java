@@ -1,0 +1,23 @@
+package io.freshet.connect.api;
+
+import java.util.List;
+
+/**
+ * Those rows of a table whose {@link Keys} have one tag, such as a partition. It is the least that can be copied again or deleted.
+ *
+ * @param content changes whenever the stream may not account for its rows
+ * @param counted whether its rows have no key, so that equal ones are counted
+ */
+public record Part(long tag, long content, boolean counted, List<Segment> segments) {
+    /**
+     * Where the upstream stores rows. Each has an address from 0 up, which changes only when the stream has a change to the row.
+     *
+     * @param layout changes when rows may have got other addresses all the same
+     */
+    public record Segment(long id, long layout) {}
+
+    /** This part, once it has left its table. */
+    public Part emptied() {
+        return new Part(tag, content, counted, List.of());
+    }
+}

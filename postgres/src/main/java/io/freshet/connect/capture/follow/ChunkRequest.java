@@ -1,0 +1,29 @@
+package io.freshet.connect.capture.follow;
+
+import io.freshet.connect.api.Chunk;
+import io.freshet.connect.api.Observation;
+import org.jspecify.annotations.Nullable;
+
+/** A chunk, from when it is asked for until the log has it. */
+final class ChunkRequest {
+    final CopyJob job;
+    final Chunk chunk;
+    final long askedAtNanos;
+    Observation.@Nullable Read answer;
+
+    /** False once its copy has ended, or its table may have been altered as it was read. */
+    boolean trusted = true;
+
+    int loggedBlocks;
+
+    ChunkRequest(CopyJob job, Chunk chunk, long askedAtNanos) {
+        this.job = job;
+        this.chunk = chunk;
+        this.askedAtNanos = askedAtNanos;
+    }
+
+    /** Whether a log with this head has every commit that it saw, and has dealt with any DDL that it met. */
+    boolean isPassedBy(long head) {
+        return answer != null && answer.upto() <= head;
+    }
+}

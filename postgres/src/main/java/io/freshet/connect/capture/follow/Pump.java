@@ -1,0 +1,167 @@
+package io.freshet.connect.capture.follow;
+
+import io.freshet.connect.api.Change;
+import io.freshet.connect.api.Connection;
+import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Observation;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.source.log.Changes;
+import java.time.Duration;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the stream into the log, a batch at a time. A batch's DDL is dealt with before its changes are appended, and the next is
+ * asked for only then. So no view passes a change that it was not planned for.
+ */
+final class Pump {
+    private final Try attempt;
+    private final Connection connection;
+    private final Copier copier;
+    private final TableKeeper keeper;
+    private long witnessed;
+
+    /** Changes up to here may be for tables that have since been replaced. */
+    private long outdatedUntil;
+
+    Pump(Try attempt, Connector.Link link, Connection connection) {
+        this.attempt = attempt;
+        this.connection = connection;
+        this.copier = new Copier(attempt, connection);
+        this.keeper = new TableKeeper(attempt, link, connection, copier);
+        attempt.afterEachCommand(copier::wake);
+    }
+
+    void start(Observation.@Nullable Described mended) {
+        if (mended == null) {
+            keeper.resume(this::ask);
+        } else {
+            keeper.follow(mended, true, () -> keeper.resume(this::ask));
+        }
+    }
+
+    void onBatch(Observation.Batch batch) {
+        if (batch.origin() != null) {
+            keeper.see(batch.origin());
+        }
+        Runnable take = () -> {
+            if (attempt.owner.shortage() != null) {
+                keeper.freeUnused(Duration.ZERO);
+            }
+            if (!attempt.endIfFull() && !attempt.endIfInvalid()) {
+                take(batch, batch.changes().iterator());
+            }
+        };
+        if (batch.described() == null) {
+            keeper.onQuiet();
+            take.run();
+        } else {
+            outdatedUntil = batch.described().decodedAfter();
+            keeper.follow(batch.described(), false, take);
+        }
+    }
+
+    void onAnswer(Observation.Answer answer) {
+        copier.onAnswer(answer);
+    }
+
+    private void ask() {
+        connection.stream(keeper.origin());
+    }
+
+    private void take(Observation.Batch batch, Iterator<Change> changes) {
+        while (changes.hasNext()) {
+            if (!attempt.hasRoom()) {
+                attempt.whenRoom(() -> take(batch, changes));
+                return;
+            }
+            switch (changes.next()) {
+                case Change.Transactions whole -> append(whole);
+                case Change.Piece(byte[] edits, long committed) ->
+                    attempt.append(new Command.Piece(
+                            takesAll()
+                                    ? edits
+                                    : sift(Changes.of(edits), committed, new RowBuilder())
+                                            .toBytes()));
+                case Change.Seal(Mark mark) -> {
+                    copier.onCommit(attempt.head(), mark.end(), mark.xid());
+                    attempt.append(new Command.Seal(mark.end(), mark.xid(), mark));
+                }
+                case Change.Gap(long after, long upto) -> attempt.log.doubtBetween(after, upto);
+                case Change.Truncation(long id, long committed) -> {
+                    if (keeper.has(id)
+                            && !copier.takesTruncation(id, committed)
+                            && !sweep(id, new Stretches(attempt.log, id, 0), () -> take(batch, changes))) {
+                        return;
+                    }
+                }
+            }
+        }
+        finish(batch.ticket());
+    }
+
+    /** Returns false if it has to wait, and then goes on with {@code next} by itself. */
+    private boolean sweep(long tableId, Stretches stretches, Runnable next) {
+        while (stretches.hasNext() && attempt.hasRoom()) {
+            attempt.append(stretches.next((from, to) -> new Command.Sweep(tableId, from, to, false)));
+        }
+        if (stretches.hasNext()) {
+            attempt.whenRoom(() -> {
+                if (sweep(tableId, stretches, next)) {
+                    next.run();
+                }
+            });
+        }
+        return !stretches.hasNext();
+    }
+
+    private void finish(long ticket) {
+        attempt.owner.show(Progress.following(keeper.snapshot(), copier));
+        if (ticket > witnessed) {
+            witnessed = ticket;
+            attempt.owner.beforeVerdicts();
+            attempt.log.witnessed(ticket);
+        }
+        copier.advance();
+        if (attempt.isInTransaction()) {
+            ask();
+        } else {
+            keeper.advance(this::ask);
+        }
+    }
+
+    private void append(Change.Transactions whole) {
+        int[] ends = whole.ends();
+        byte[] edits = whole.edits();
+        if (ends.length > 0 && !takesAll()) {
+            RowBuilder kept = new RowBuilder();
+            long[] positions = whole.positions();
+            ends = new int[positions.length];
+            for (int i = 0; i < ends.length; i++) {
+                ends[i] = sift(
+                                new Changes(edits, i == 0 ? 0 : whole.ends()[i - 1], whole.ends()[i]),
+                                positions[i] - 1,
+                                kept)
+                        .length();
+                copier.onCommit(i == 0 ? attempt.head() : positions[i - 1], positions[i], whole.ids()[i]);
+            }
+            edits = kept.toBytes();
+        }
+        attempt.append(new Command.Commits(whole.positions(), whole.ids(), ends, edits, whole.upto(), whole.mark()));
+    }
+
+    private boolean takesAll() {
+        return attempt.head() >= outdatedUntil && copier.admitsAll();
+    }
+
+    private RowBuilder sift(Changes edits, long committed, RowBuilder kept) {
+        while (edits.next()) {
+            if (keeper.has(edits.tableId()) && copier.admits(edits, committed)) {
+                Changes.append(kept, edits.tableId(), edits.key(), edits.oldRow(), edits.newRow());
+            }
+        }
+        return kept;
+    }
+}

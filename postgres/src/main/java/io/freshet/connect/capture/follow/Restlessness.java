@@ -1,0 +1,58 @@
+package io.freshet.connect.capture.follow;
+
+import io.freshet.connect.capture.log.Intake;
+import io.freshet.runtime.Env;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Finds the tables that are altered so often that their source gets no moment in between. */
+final class Restlessness {
+    private static final Duration LONGEST_STREAK = Duration.ofMillis(600);
+    private static final int LEAST_ALTERATIONS = 3;
+
+    /** A table that is left alone for this long is done with. */
+    private static final Duration CALM = Duration.ofMillis(500);
+
+    /** Alterations between which the log has found no moment. */
+    private record Streak(long firstNanos, long lastNanos, int length, long moments, boolean restless) {}
+
+    private final Env env;
+    private final Intake log;
+    private final Map<Long, Streak> streaks = new HashMap<>();
+
+    Restlessness(Env env, Intake log) {
+        this.env = env;
+        this.log = log;
+    }
+
+    /** Returns whether the table is restless. */
+    boolean onAltered(long tableId) {
+        long now = env.nanoTime();
+        Streak last = streaks.get(tableId);
+        Streak streak = last == null || (!last.restless() && last.moments() != log.momentsFound())
+                ? new Streak(now, now, 1, log.momentsFound(), false)
+                : new Streak(
+                        last.firstNanos(),
+                        now,
+                        last.length() + 1,
+                        last.moments(),
+                        last.length() + 1 >= LEAST_ALTERATIONS && now - last.firstNanos() >= LONGEST_STREAK.toNanos());
+        streaks.put(tableId, streak);
+        return streak.restless();
+    }
+
+    /** To be called after a batch that altered nothing. */
+    void onQuiet() {
+        streaks.values().removeIf(this::isOver);
+    }
+
+    boolean hasCalmed(long tableId) {
+        Streak streak = streaks.get(tableId);
+        return streak == null || !streak.restless() || isOver(streak);
+    }
+
+    private boolean isOver(Streak streak) {
+        return env.nanoTime() - streak.lastNanos() >= CALM.toNanos();
+    }
+}

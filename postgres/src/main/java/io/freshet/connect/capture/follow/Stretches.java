@@ -1,0 +1,40 @@
+package io.freshet.connect.capture.follow;
+
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.connect.capture.log.Intake;
+import io.freshet.core.storage.RowMapView;
+
+/** Cuts a table's keys into stretches, each few enough for one command. */
+final class Stretches {
+    /** What such a command counts for among the bytes in flight. */
+    static final int WEIGHT = 256 << 10;
+
+    private static final long MOST_ROWS = 4096;
+
+    interface Maker {
+        Command of(long from, long to);
+    }
+
+    private final long count;
+    private long next;
+
+    /**
+     * It goes by the rows that have been applied. Those on their way add a few megabytes at most.
+     *
+     * @param moreRows those of other tables that each command also reads
+     */
+    Stretches(Intake log, long tableId, long moreRows) {
+        long each = Math.clamp(Standing.MOST_CHANGE_BYTES / (log.standing().widestRow(tableId) + 1), 1, MOST_ROWS);
+        this.count = 1 + (log.rowsOf(tableId) + log.stagedRowsOf(tableId) + moreRows) / each;
+    }
+
+    boolean hasNext() {
+        return next < count;
+    }
+
+    Command next(Maker maker) {
+        next++;
+        return maker.of(RowMapView.END * (next - 1) / count, RowMapView.END * next / count);
+    }
+}

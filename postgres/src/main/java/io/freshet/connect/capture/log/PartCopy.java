@@ -1,0 +1,73 @@
+package io.freshet.connect.capture.log;
+
+import io.freshet.connect.api.Part;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * The copying of one part of a table, beside the stream. The stream's changes are made as they come, and a chunk adds only the
+ * rows that they have not touched. So every row that it has is right at the head, whichever chunks have come.
+ *
+ * @param id random. A copy that starts again has another.
+ * @param beside whether the table is being read, so that the rows gather apart from it and are then merged in one transaction
+ * @param inTable whether the table has earlier rows of the part. Unless it is {@code beside}, they must go before it can start.
+ * @param since it takes no change up to this position, and no chunk that doesn't see all those
+ * @param done by segment, the addresses that have been read
+ * @param read how many of those there are below the segments' ends
+ */
+public record PartCopy(
+        long id,
+        long tableId,
+        Part part,
+        boolean beside,
+        boolean inTable,
+        long since,
+        Map<Long, Spans> done,
+        long read,
+        long rows) {
+    /** No key has its tag. A copy of it only keeps its table from being whole before a position. */
+    public static final Part FENCE = new Part(-1, 0, false, List.of());
+
+    public static PartCopy start(
+            RandomGenerator random, long tableId, Part part, boolean beside, boolean inTable, long since) {
+        return new PartCopy(random.nextLong(1, 1L << 60), tableId, part, beside, inTable, since, Map.of(), 0, 0);
+    }
+
+    public boolean isPurging() {
+        return inTable && !beside;
+    }
+
+    public Spans doneIn(long segment) {
+        return done.getOrDefault(segment, Spans.NONE);
+    }
+
+    public boolean hasReadAll() {
+        return part.segments().stream().allMatch(segment -> doneIn(segment.id()).gapStart() == Spans.END);
+    }
+
+    public PartCopy after(Command.Copied chunk) {
+        Map<Long, Spans> more = new TreeMap<>(done);
+        more.put(
+                chunk.segment(),
+                doneIn(chunk.segment()).with(chunk.from(), chunk.to()).with(chunk.end(), Spans.END));
+        long addresses = Math.max(0, Math.min(chunk.to(), chunk.end()) - chunk.from());
+        return new PartCopy(id, tableId, part, beside, inTable, since, more, read + addresses, rows + chunk.rows());
+    }
+
+    /** The table that takes its rows. Like the next two, one of its own has a negative id and no definition. */
+    public long target() {
+        return beside ? -4 * id : tableId;
+    }
+
+    /** Has the rows that were updated before they were copied, and lack the values that the stream left out. */
+    public long partial() {
+        return -4 * id - 1;
+    }
+
+    /** Has each key that the stream has deleted, with the head before that; or the counted rows that were deleted before they came. */
+    public long gone() {
+        return -4 * id - 2;
+    }
+}

@@ -1,0 +1,144 @@
+package io.freshet.postgres.decode;
+
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.postgres.server.CodePage;
+import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.Session;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
+
+/**
+ * Reads rows of one relation with {@code COPY}.
+ *
+ * @param from what follows FROM
+ */
+@SuppressWarnings("InlineFormatString") // Long queries read better with names.
+public record RowQuery(Session session, String from, long oid) {
+    private static final int BLOCK_BYTES = 256 << 10;
+
+    /**
+     * A query can name a table only by its name, and no lock keeps a schema from being renamed. So the query itself checks which
+     * table it has found, by the type of its rows. The server does that once, before it reads any.
+     */
+    private static final String COPY = """
+            COPY (SELECT %1$s FROM %2$s t WHERE %3$s
+              AND CASE WHEN pg_typeof(CASE WHEN false THEN t.* END) = (SELECT reltype FROM pg_class WHERE oid = %4$d) THEN true
+                ELSE ('another table has taken the name ' || (SELECT '') || pg_typeof(CASE WHEN false THEN t.* END))::boolean END)
+            TO STDOUT%5$s""";
+
+    /** An extension's operator is not on the search path, and no other would find a row by its index. */
+    private static final String COLUMNS = """
+            SELECT attnum, attname, coalesce((
+                SELECT 'OPERATOR(' || oprnamespace::regnamespace || '.' || oprname || ')'
+                FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod
+                  JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
+                  JOIN pg_operator o ON o.oid = amopopr
+                WHERE opcintype = atttypid AND opcdefault AND amname = 'btree' AND amopstrategy = 3
+                  AND has_schema_privilege(oprnamespace, 'USAGE')), '=')
+            FROM pg_attribute WHERE attrelid = %d AND attnum > 0""";
+
+    /** Rows as inserts. */
+    public record Inserts(List<byte[]> blocks, long rows) {}
+
+    /** For a whole table, under the name by which it was described. */
+    public static RowQuery of(Session session, Layout.Table table) {
+        return new RowQuery(session, table.from(), table.oid());
+    }
+
+    /**
+     * The rows that meet a condition, in which the relation is called {@code t}.
+     *
+     * @param drains whether the session is still wanted if there are too many. If not, it is closed then.
+     * @return null if there are several, and they take more than {@code mostBytes}
+     */
+    public @Nullable Inserts read(
+            List<String> columns, String condition, EditEncoder encoder, int mostBytes, boolean drains)
+            throws SQLException {
+        CopyFrames frames = select(columns, condition);
+        List<byte[]> blocks = new ArrayList<>();
+        RowBuilder block = new RowBuilder();
+        long bytes = 0;
+        long rows = 0;
+        for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
+            if (bytes <= mostBytes) {
+                encoder.insertLine(line, block);
+                rows++;
+            } else if (drains) {
+                rows = -1;
+            } else {
+                session.abort();
+                return null;
+            }
+            if (block.length() >= BLOCK_BYTES) {
+                bytes += block.length();
+                blocks.add(block.toBytes());
+                block.clear();
+            }
+        }
+        if (block.length() > 0) {
+            blocks.add(block.toBytes());
+        }
+        return rows < 0 ? null : new Inserts(blocks, rows);
+    }
+
+    /** Starts to read these columns of such rows. */
+    CopyFrames select(List<String> columns, String condition) throws SQLException {
+        CopyOut lines = session.copies()
+                .copyOut(COPY.formatted(
+                        columns.stream()
+                                .map(name -> "t." + Session.identifier(name))
+                                .collect(Collectors.joining(", ")),
+                        from,
+                        condition,
+                        oid,
+                        CodePage.of(session.encoding()) == null ? "" : " (ENCODING 'SQL_ASCII')"));
+        return new CopyFrames(session, lines);
+    }
+
+    /**
+     * The condition that a row of the table has one of these keys. The first row of its list gives the others their types.
+     *
+     * @param keys each as the texts of its columns
+     */
+    public static String hasOneOf(Session session, Layout.Table table, List<String> key, List<List<String>> keys)
+            throws SQLException {
+        record Column(int number, String name, String equality) {}
+        Map<String, Column> present = session
+                .all(
+                        COLUMNS.formatted(table.oid()),
+                        row -> new Column(row.getInt(1), row.getString(2), row.getString(3)))
+                .stream()
+                .collect(Collectors.toMap(Column::name, column -> column));
+        for (Layout.Column described : table.columns()) {
+            Column column = present.get(described.name());
+            if (column == null || column.number() != described.number()) {
+                throw new SQLException("its columns have been renamed");
+            }
+        }
+        return "EXISTS (SELECT FROM (VALUES %s) k WHERE %s)"
+                .formatted(
+                        Stream.concat(
+                                        Stream.of(key.stream()
+                                                .map(name ->
+                                                        "(NULL::" + table.sqlName() + ")." + Session.identifier(name))),
+                                        keys.stream().map(each -> each.stream().map(Session::literal)))
+                                .map(values -> values.collect(Collectors.joining(", ", "(", ")")))
+                                .collect(Collectors.joining(", ")),
+                        IntStream.range(0, key.size())
+                                .mapToObj(i -> "t.%s %s k.column%d"
+                                        .formatted(
+                                                Session.identifier(key.get(i)),
+                                                Check.notNull(present.get(key.get(i)), "the column")
+                                                        .equality(),
+                                                i + 1))
+                                .collect(Collectors.joining(" AND ")));
+    }
+}
