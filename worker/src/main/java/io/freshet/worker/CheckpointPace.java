@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides when a run takes a checkpoint. Going on from one costs the work that the run has done since, so one is due when
- * that is more than the last one's pause, and pauses are still a small part of the time.
+ * that is more than the last one cost, and they still take a small part of the time and of a core.
  */
 final class CheckpointPace {
     /** A standby's pause delays nobody, unless the holder fails just then. */
@@ -17,6 +17,9 @@ final class CheckpointPace {
 
     /** A holder's is seen by every reader, so it must stay far rarer than one step in a hundred. */
     private static final int HOLDER_TIME_PER_PAUSE = 200;
+
+    /** Slices write side by side, so a short pause can still be dear. */
+    private static final int TIME_PER_CPU_TIME = 30;
 
     private static final long LEAST_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -39,6 +42,7 @@ final class CheckpointPace {
     private long dueCpuNanos;
     private long rowsUntilDue;
     private long pausedNanos;
+    private long pausedCpuNanos;
     private boolean tidy;
     private boolean due;
     private boolean underWay;
@@ -86,15 +90,17 @@ final class CheckpointPace {
 
     void paused() {
         pausedNanos = env.nanoTime();
+        pausedCpuNanos = cpuNanos.getAsLong();
     }
 
     void wentOn() {
         long pause = env.nanoTime() - pausedNanos;
         underWay = false;
         latestNanos = env.nanoTime() + intervalNanos;
-        earliestNanos = env.nanoTime()
-                + Math.max(LEAST_NANOS, pause * (hasStandbys ? STANDBY_TIME_PER_PAUSE : HOLDER_TIME_PER_PAUSE));
-        rowsUntilDue = Math.max(LEAST_REPLAY_NANOS, pause) / NANOS_PER_ROW;
-        dueCpuNanos = cpuNanos.getAsLong() + Math.max(MUCH_CPU_NANOS, pause);
+        long cost = cpuNanos.getAsLong() - pausedCpuNanos;
+        long forPause = pause * (hasStandbys ? STANDBY_TIME_PER_PAUSE : HOLDER_TIME_PER_PAUSE);
+        earliestNanos = env.nanoTime() + Math.max(LEAST_NANOS, Math.max(forPause, cost * TIME_PER_CPU_TIME));
+        rowsUntilDue = Math.max(LEAST_REPLAY_NANOS, cost) / NANOS_PER_ROW;
+        dueCpuNanos = cpuNanos.getAsLong() + Math.max(MUCH_CPU_NANOS, cost);
     }
 }

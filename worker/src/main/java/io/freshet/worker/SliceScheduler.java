@@ -24,7 +24,7 @@ final class SliceScheduler {
     private static final long NANOS_PER_BYTE = 20;
 
     /** The least work that is worth another thread, and the same where nobody waits for it. */
-    private static final long GRAIN_NANOS = 2_000_000;
+    private static final long GRAIN_NANOS = 1_000_000;
 
     private static final long SPARE_GRAIN_NANOS = 20_000_000;
 

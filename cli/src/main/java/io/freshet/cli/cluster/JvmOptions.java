@@ -20,6 +20,9 @@ final class JvmOptions {
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
     private static final int QUIET_CONTROLLER_NODES = 100;
 
+    /** Until a fill's code is optimised, its threads all contend for the counters of its profile. */
+    private static final int WORKER_COMPILERS = 6;
+
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
@@ -54,7 +57,10 @@ final class JvmOptions {
         options.addAll(collector(node.role(), heapMb, machine));
         options.addAll(compiler(node.role(), config, machine));
         if (node.role() == Role.WORKER) {
-            options.addAll(forWorker(whole));
+            options.addAll(forWorker(whole.cores()
+                    / MemoryPlan.atWork(node, config).stream()
+                            .filter(each -> each.role() == Role.WORKER)
+                            .count()));
         }
         options.addAll(sharedClasses());
         for (ClusterSetting<String> setting : List.of(
@@ -73,10 +79,11 @@ final class JvmOptions {
     }
 
     /** A worker may stand by for good, or fill a run on every core and then stand by again. */
-    private static List<String> forWorker(Machine machine) {
+    private static List<String> forWorker(long coresEach) {
         return List.of(
                 "-Xms32m",
-                "-XX:ParallelGCThreads=" + Math.clamp(machine.cores() / 4, 4, 16),
+                "-XX:ParallelGCThreads=" + Math.clamp(coresEach, 4, 16),
+                "-XX:MaxTenuringThreshold=1", // What outlasts a step is state.
                 "-XX:G1PeriodicGCInterval=120000");
     }
 
@@ -133,7 +140,7 @@ final class JvmOptions {
             return FIRST_COMPILER;
         }
         return machine.hasSpareCores()
-                ? List.of("-XX:CICompilerCount=3")
+                ? List.of("-XX:CICompilerCount=" + (role == Role.WORKER ? WORKER_COMPILERS : 3))
                 : List.of(
                         "-XX:CICompilerCount=2",
                         "-XX:FreqInlineSize=100",

@@ -27,6 +27,7 @@ final class PagedIndex implements RowIndex, Tape.Part {
     private static final int MOST_UNHASHED = 4000;
     private static final int LONG_ROW = 64;
     private static final int BIG_KEY_ROWS = 32;
+    private static final int KEYS_DRAINED_TOGETHER = 32;
 
     interface Drained {
         void take(int keyHash, byte[] row, int offset, int length, long count);
@@ -118,25 +119,41 @@ final class PagedIndex implements RowIndex, Tape.Part {
         return followers.size() / BIG_KEY_ROWS > heads.size();
     }
 
-    /** Removes whole keys until about so many rows have gone. A row may come more than once. */
+    /**
+     * Removes whole keys until about so many rows have gone. A row may come more than once. From then on it must get no new key,
+     * since the rows stay among the followers until all have gone.
+     */
     void drain(int rows, Drained drained) {
-        for (int left = rows; left > 0 && !heads.isEmpty(); ) {
-            long slot = heads.any();
-            int head = (int) slot;
-            int keyHash = (int) (slot >>> Integer.SIZE);
-            boolean hashed = arena.getInt(head, UNHASHED) == HASHED;
-            heads.remove(keyHash, head);
-            for (int entry = head; entry != NONE; entry = next(entry), left--) {
+        int together = hasBigKeys() ? 1 : KEYS_DRAINED_TOGETHER;
+        int[] keyHashes = new int[together];
+        int[] entries = new int[together];
+        int[] following = new int[together];
+        int open = 0;
+        for (int left = rows; open > 0 || (left > 0 && !heads.isEmpty()); ) {
+            for (; open < Math.min(together, left) && !heads.isEmpty(); open++) {
+                long slot = heads.takeNext();
+                keyHashes[open] = (int) (slot >>> Integer.SIZE);
+                entries[open] = (int) slot;
+            }
+            // Several keys' lists are walked side by side, so that their cache misses overlap.
+            for (int i = 0; i < open; i++) {
+                following[i] = next(entries[i]);
+            }
+            left -= open;
+            int stillOpen = 0;
+            for (int i = 0; i < open; i++) {
+                int entry = entries[i];
                 drained.take(
-                        keyHash,
+                        keyHashes[i],
                         arena.page(entry),
                         Arena.offset(entry) + ROW,
                         arena.getInt(entry, LENGTH),
                         count(entry));
-                if (hashed && entry != head) {
-                    followers.remove(rowHash(entry), entry);
-                }
+                keyHashes[stillOpen] = keyHashes[i];
+                entries[stillOpen] = following[i];
+                stillOpen += following[i] == NONE ? 0 : 1;
             }
+            open = stillOpen;
         }
         if (heads.isEmpty()) {
             discard();

@@ -99,6 +99,16 @@ final class Slots {
         return slots[lastTaken];
     }
 
+    /** Removes the next slot in the table's order, and gives its hash and record. The table must not be empty, nor ever gain another. */
+    long takeNext() {
+        do {
+            lastTaken = (lastTaken - 1) & (slots.length - 1);
+        } while (slots[lastTaken] == 0);
+        long slot = slots[lastTaken];
+        remove(hashOf(slot), (int) slot);
+        return slot;
+    }
+
     boolean startsWith(int record, byte[] key, int offset, int length) {
         byte[] page = arena.page(record);
         int start = Arena.offset(record) + keyAt;

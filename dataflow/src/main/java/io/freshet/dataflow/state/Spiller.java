@@ -33,6 +33,9 @@ final class Spiller {
         /** So many take a millisecond or two. */
         int ROWS_MOVED_AT_ONCE = 4096;
 
+        /** Every slice of a range adds this to each of its steps while anything moves, so it is less. */
+        int ROWS_MOVED_BETWEEN_PASSES = 1024;
+
         /** Within a pass it moves so many rows for each that it gains, so it empties however long the pass is. */
         int ROWS_MOVED_PER_ROW = 2;
 

@@ -125,7 +125,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public boolean moveSome() {
         boolean any = !hashed.isEmpty();
-        move(ROWS_MOVED_AT_ONCE);
+        move(ROWS_MOVED_BETWEEN_PASSES);
         return any;
     }
 

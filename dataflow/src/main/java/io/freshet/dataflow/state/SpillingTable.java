@@ -140,7 +140,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
 
     @Override
     public boolean moveSome() {
-        move(ROWS_MOVED_AT_ONCE);
+        move(ROWS_MOVED_BETWEEN_PASSES);
         return true;
     }
 
