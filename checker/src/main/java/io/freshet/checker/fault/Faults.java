@@ -55,7 +55,9 @@ public final class Faults {
     public static String draw(SplittableRandom random) {
         List<String> kinds = List.of("*:*", "*:*", "*:*", "*:*@*", "*:*@*", "*");
         List<String> names = matching(kinds.get(random.nextInt(kinds.size()))).stream()
-                .filter(name -> !BY_NAME_ONLY.contains(name) && !name.endsWith("@compaction"))
+                .filter(name -> !BY_NAME_ONLY.contains(name)
+                        && !name.endsWith("@compaction")
+                        && !name.endsWith("@streamed-step"))
                 .toList();
         return names.get(random.nextInt(names.size()));
     }

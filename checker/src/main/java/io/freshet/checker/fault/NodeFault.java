@@ -7,6 +7,7 @@ import io.freshet.checker.client.Errand;
 import io.freshet.checker.client.Registrar;
 import io.freshet.checker.client.Replacer;
 import io.freshet.checker.client.Scaffolder;
+import io.freshet.checker.client.StreamedLoader;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.model.View;
@@ -23,6 +24,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
     enum During {
         NOTHING,
         BIG_TRANSACTION,
+        STREAMED_STEP,
         FILL,
         DDL,
         GRANTS,
@@ -58,6 +60,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                         clients -> new BulkLoader(clients, source, BULK_ROWS, isAtCommit),
                         usual.and(new Limits(List.of(source), List.of(source), List.of())));
             }
+            case STREAMED_STEP -> duringStreamedStep(stage, node, usual);
             case FILL, DDL -> {
                 boolean isHeavy = during == During.FILL && stage.setting().hasLumen();
                 yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), usual);
@@ -114,6 +117,34 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         blow.deal(stage, node);
         errand.ifPresent(Errand::stop);
         return new Aftermath(limits, () -> errand.ifPresent(stage::finish));
+    }
+
+    private Aftermath duringStreamedStep(Stage stage, Node picked, Limits usual) throws IOException {
+        String source = sourceOf(stage, picked);
+        Optional<StreamedLoader> begun = stage.setting().isByClock()
+                ? Optional.empty()
+                : stage.begin(clients -> new StreamedLoader(clients, source));
+        if (begun.isEmpty()) {
+            stage.notDealt("a step is too short to be struck by the clock");
+            return Aftermath.of(usual);
+        }
+        StreamedLoader loader = begun.get();
+        String view = loader.awaitReady();
+        List<String> holders = stage.cluster().status().workersOf(view);
+        Node node = target != Target.WORKER || blow == Blow.OLD_COPY
+                ? picked
+                : target.all(stage).stream()
+                        .filter(worker -> holders.indexOf(worker.name()) == 0)
+                        .findAny()
+                        .orElse(picked);
+        loader.goOn();
+        loader.awaitMidway();
+        if (!loader.isMidStep()) {
+            stage.notDealt("no step was being streamed");
+        }
+        blow.deal(stage, node);
+        return new Aftermath(
+                usual.and(new Limits(List.of(source), List.of(source), List.of())), () -> stage.finish(loader));
     }
 
     /** Kills a lease's holder, and deals the blow while its standby takes over. */
