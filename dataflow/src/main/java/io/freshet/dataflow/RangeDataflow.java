@@ -61,7 +61,10 @@ public interface RangeDataflow {
     /** Whether {@link #takeOutput} has more. It may turn out to be changes that cancel out. */
     boolean hasOutput();
 
-    /** Removes about {@code maxBytes} of a completed step's consolidated output. Unchanged views are left out. */
+    /**
+     * Removes about {@code maxBytes} of consolidated output, between passes. Unchanged views are left out. Before the step is complete
+     * it may have rows that no moment has, which later passes take back.
+     */
     List<ViewDelta> takeOutput(int maxBytes);
 
     /** The memory that state and pending output take. */

@@ -115,7 +115,7 @@ final class RunningRange implements RangeDataflow {
 
     @Override
     public List<ViewDelta> takeOutput(int maxBytes) {
-        Check.that(stepComplete(), "output was taken in the middle of a step");
+        Check.that(nextStage == 0, "output was taken in the middle of a pass");
         List<ViewDelta> deltas = new ArrayList<>();
         List<Long> evicted = evicted();
         results.take(maxBytes)

@@ -6,9 +6,11 @@ import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.Schedule;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.protocol.Work;
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.store.ViewRef;
@@ -40,7 +42,10 @@ final class Lead {
     /** A run that has no more steps than this left to do is level with the schedule. */
     private static final int LEVEL = 4;
     /** How long a standby leaves a moment to the holder. It must outlast a step and the stores' next report of it. */
-    private static final Duration REST = Duration.ofMillis(300);
+    private static final Duration REST = Duration.ofMillis(250);
+
+    /** A standby's step that took longer has waited for its input, as the holder's will have. */
+    private static final Duration PROMPT_STEP = Duration.ofMillis(100);
 
     private record Pending(Moment moment, boolean awaited, long arrivedNanos) {}
 
@@ -52,6 +57,12 @@ final class Lead {
     private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
     private final RunPace pace;
     private final StepLength length;
+    private final ReplayHorizon horizon;
+    private final StandbyPause pause;
+    private final StepProgress progress = new StepProgress();
+    private final Timer announcer;
+    private final Duration interval;
+    private final int ranges;
     private final Overrun overrun = new Overrun();
     private final Set<Long> dropped = new TreeSet<>();
     /** How many steps each slice of the run has yet to deliver, of those released. The fill is the first. */
@@ -59,17 +70,27 @@ final class Lead {
 
     private Moment scheduled;
     private long scheduledNanos;
+    private Moment released;
+    private long releasedNanos;
+    private boolean stoodBy;
     private int filledBranches;
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
     private long rank;
-    private boolean alarmIsSet;
+    private @Nullable Timer alarm;
+    private long alarmNanos;
 
-    Lead(Env env, Run run, List<ViewDef> views, int branches, Runnable onProgress) {
+    Lead(Env env, Run run, List<ViewDef> views, int branches, ReplayHorizon horizon, Runnable onProgress) {
         this.env = env;
         this.onProgress = onProgress;
         this.pace = new RunPace(env);
-        this.length = new StepLength(env.config().get(ClusterSetting.MOMENTS_INTERVAL));
+        this.interval = env.config().get(ClusterSetting.MOMENTS_INTERVAL);
+        this.length = new StepLength(interval);
+        this.horizon = horizon;
+        this.pause = new StandbyPause(env.nanoTime());
+        this.ranges = run.workers().size();
+        this.released = run.start();
+        this.releasedNanos = env.nanoTime();
         this.scheduled = run.start();
         this.scheduledNanos = env.nanoTime();
         this.owed = IntStream.range(0, branches).map(_ -> 1).toArray();
@@ -78,6 +99,7 @@ final class Lead {
         this.start = run.start();
 
         this.schedule = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Schedule.PROTOCOL, new Follower());
+        this.announcer = env.every(Publisher.ANNOUNCING_PERIOD, this::announce);
     }
 
     /** The run goes on from a checkpoint at which its views had these digests. */
@@ -95,32 +117,37 @@ final class Lead {
         if (backlog.isEmpty() || !publisher.hasRoom()) {
             return List.of();
         }
-        List<Moment> released = new ArrayList<>();
-        boolean standsBy =
-                rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
-        boolean paced = phase == Phase.READY && pace.isSlow() && publisher.leapLimit(0) == Long.MAX_VALUE;
-        for (int room = (paced || length.isLong() ? SLOW_WINDOW : WINDOW) - mostOwed();
-                room > 0 && !backlog.isEmpty();
-                room--) {
-            if (standsBy && !publisher.hasDesertedViews() && rests()) {
-                break;
-            }
-            if (paced && backlog.stream().noneMatch(Pending::awaited) && waits(pace.left())) {
-                break;
-            }
+        long now = env.nanoTime();
+        long replayedTick = horizon.tickMicros(now);
+        PublisherStatus status = publisher.status();
+        boolean standsBy = rank == 0 && phase == Phase.READY && status.leased() == 0 && !publisher.hasDesertedViews();
+        long furthest = standsBy
+                ? pause.limit(publisher.holdersStep().orElse(null), status.storeVersion(), now)
+                : Long.MAX_VALUE;
+        boolean paced = phase == Phase.READY && pace.isSlow() && leapLimit() == Long.MAX_VALUE;
+        List<Moment> steps = new ArrayList<>();
+        while (!backlog.isEmpty()
+                && mostOwed() + steps.size()
+                        < (paced || length.isLong() || isBehind(replayedTick) ? SLOW_WINDOW : WINDOW)
+                && !waits(standsBy ? restLeft(furthest, replayedTick) : gapLeft(paced))) {
+            Moment next = nextStep(Math.min(furthest, leapLimit()), replayedTick, status.storeVersion());
             pace.stepped();
-            released.add(standsBy ? leapOverPublished() : nextStep());
+            progress.released(released.seq(), next.seq(), now);
+            steps.add(next);
+            released = next;
+            releasedNanos = now;
+            stoodBy = standsBy;
         }
         if (owed[0] == 0) {
-            length.begin(env.nanoTime());
+            length.begin(now);
         }
-        if (phase == Phase.CATCHING_UP && length.isLong() && !released.isEmpty() && hasReleasedAllItMay()) {
+        if (phase == Phase.CATCHING_UP && length.isLong() && !steps.isEmpty() && hasReleasedAllItMay()) {
             phase = Phase.READY;
         }
         for (int branch = 0; branch < owed.length; branch++) {
-            owed[branch] += released.size();
+            owed[branch] += steps.size();
         }
-        return released;
+        return steps;
     }
 
     /**
@@ -129,53 +156,78 @@ final class Lead {
      */
     private boolean hasReleasedAllItMay() {
         PublisherStatus status = publisher.status();
-        return status.storeVersion() > start.seq()
-                && status.rebuildReason() == null
-                && !nextIsWithin(publisher.leapLimit(0));
+        return status.storeVersion() > start.seq() && status.rebuildReason() == null && !nextIsWithin(leapLimit());
     }
 
-    /** Whether the oldest moment is still the holder's to publish. If so, the run wakes when it no longer is. */
-    private boolean rests() {
-        return waits(REST.minusNanos(env.nanoTime() - backlog.getFirst().arrivedNanos()));
+    private long leapLimit() {
+        return publisher.leapLimit(released.seq());
     }
 
+    /** Whether more moments could be read than a window holds. A few long leaps then cost less than many short ones. */
+    private boolean isBehind(long replayedTick) {
+        long readable = Math.min(replayedTick, scheduled.tickMicros());
+        return (readable - backlog.getFirst().moment().tickMicros()) * 1000 > WINDOW * interval.toNanos();
+    }
+
+    /** For how much longer the oldest moment is the holder's to publish. That time runs from when its input could be had. */
+    private Duration restLeft(long furthest, long replayedTick) {
+        if (!nextIsWithin(furthest)) {
+            return Publisher.ANNOUNCING_PERIOD;
+        }
+        Pending oldest = backlog.getFirst();
+        long knownMicros = (env.nanoTime() - oldest.arrivedNanos()) / 1000;
+        return REST.minusNanos(1000 * Math.clamp(replayedTick - oldest.moment().tickMicros(), 0, knownMicros));
+    }
+
+    /** How long the next step has yet to wait. Readers' moments in which nothing moved need no steps of their own. */
+    private Duration gapLeft(boolean paced) {
+        if (scheduled.frontier().equals(released.frontier())) {
+            return interval.minusNanos(env.nanoTime() - releasedNanos);
+        }
+        return paced && backlog.stream().noneMatch(Pending::awaited) ? pace.left() : Duration.ZERO;
+    }
+
+    /** Whether any time is left. If so, the run wakes when it is over. */
     private boolean waits(Duration left) {
-        if (left.isPositive() && !alarmIsSet) {
-            alarmIsSet = true;
-            env.schedule(left, () -> {
-                alarmIsSet = false;
+        long until = env.nanoTime() + left.toNanos();
+        if (left.isPositive() && (alarm == null || alarmNanos - until > interval.toNanos())) {
+            if (alarm != null) {
+                alarm.cancel();
+            }
+            alarmNanos = until;
+            alarm = env.schedule(left, () -> {
+                alarm = null;
                 onProgress.run();
             });
         }
         return left.isPositive();
     }
 
-    /** Nobody will ask a standby for versions that the stores have, so one step does for all of them. */
-    private Moment leapOverPublished() {
-        long published = publisher.leapLimit(0);
-        Pending end = backlog.remove();
-        for (int taken = 1; taken < length.leap() && nextIsWithin(published); taken++) {
-            end = backlog.remove();
-        }
-        return end.moment();
-    }
-
     private boolean nextIsWithin(long seq) {
         return !backlog.isEmpty() && backlog.getFirst().moment().seq() <= seq;
     }
 
-    /** Short of the last, leaps end on multiples of their length, so that two runs that both leap mostly stop at the same moments. */
-    private Moment nextStep() {
+    /**
+     * Takes the next moment, and with it as much of the backlog as is replayed and within the limit. It doesn't pass a frontier that a
+     * reader awaits, unless the stores already have.
+     */
+    private Moment nextStep(long limit, long replayedTick, long published) {
         Pending end = backlog.remove();
-        int leap = length.leap();
-        long bound = backlog.size() < leap
-                ? Long.MAX_VALUE
-                : Math.ceilDiv(end.moment().seq(), leap) * leap;
-        long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(0), bound);
-        while (!end.awaited() && nextIsWithin(limit)) {
+        boolean isAwaited = false;
+        while (nextIsWithin(limit) && backlog.getFirst().moment().tickMicros() < replayedTick) {
+            Frontier reached = end.moment().frontier();
+            isAwaited |= end.awaited() && end.moment().seq() > published && !reached.equals(released.frontier());
+            if (isAwaited && !reached.equals(backlog.getFirst().moment().frontier())) {
+                break;
+            }
             end = backlog.remove();
         }
         return end.moment();
+    }
+
+    private void announce() {
+        progress.report(publisher::owes, env.nanoTime())
+                .ifPresent(step -> publisher.announce(step.from(), step.to(), step.late()));
     }
 
     void deliver(int branch, RangeOutput piece) {
@@ -187,9 +239,16 @@ final class Lead {
                 publisher.drop(view);
             }
         }
+        if (piece.last() && branch == 0) {
+            publisher.setHolderOverdue(stoodBy && env.nanoTime() - releasedNanos < PROMPT_STEP.toNanos());
+        }
         publisher.offer(branch, piece);
         if (piece.last()) {
+            int most = mostOwed();
             owed[branch]--;
+            if (mostOwed() < most) {
+                progress.computed(piece.moment().seq(), env.nanoTime());
+            }
             if (branch == 0) {
                 if (phase == Phase.FILLING) {
                     length.begin(env.nanoTime());
@@ -207,7 +266,8 @@ final class Lead {
         }
     }
 
-    void onInputTaken() {
+    void onInputTaken(Gate.Portion portion) {
+        progress.inputTaken(portion.moment().seq(), ranges * portion.rows(), env.nanoTime());
         overrun.inputTaken(env.nanoTime());
     }
 
@@ -285,6 +345,7 @@ final class Lead {
     }
 
     void close() {
+        announcer.cancel();
         schedule.close();
         publisher.close();
     }
@@ -308,7 +369,10 @@ final class Lead {
             switch (event) {
                 case Schedule.Moments next -> {
                     long now = env.nanoTime();
-                    next.entries().forEach(entry -> backlog.add(new Pending(entry.moment(), entry.awaited(), now)));
+                    for (Schedule.Entry entry : next.entries()) {
+                        backlog.add(new Pending(entry.moment(), entry.awaited(), now));
+                        horizon.scheduled(entry.moment());
+                    }
                     scheduled = backlog.getLast().moment();
                     scheduledNanos = env.nanoTime();
                     onProgress.run();

@@ -16,6 +16,7 @@ import io.freshet.dataflow.optimize.Hints;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.source.client.PushedLogs;
 import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ final class RangeTask implements Refresh.Ending {
     private static final Logger LOG = LoggerFactory.getLogger(RangeTask.class);
 
     private final Env loop;
+    private final PushedLogs logs;
     private final Runnable onChange;
     private final Run run;
     private final KeyRange range;
@@ -42,7 +44,15 @@ final class RangeTask implements Refresh.Ending {
     private @Nullable Refresh refresh;
 
     /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
-    RangeTask(Env worker, StateBudget budget, Checkpoints saved, Work.Build build, int index, Runnable onChange) {
+    RangeTask(
+            Env worker,
+            PushedLogs logs,
+            StateBudget budget,
+            Checkpoints saved,
+            Work.Build build,
+            int index,
+            Runnable onChange) {
+        this.logs = logs;
         this.onChange = () -> worker.execute(onChange);
         this.memory = new RangeMemory(worker, budget, build.run().slices());
         this.saved = saved;
@@ -113,7 +123,7 @@ final class RangeTask implements Refresh.Ending {
             broken(e);
             return;
         }
-        refresh = new Refresh(loop, run, range, views, dataflow, checkpoints, memory, this);
+        refresh = new Refresh(loop, logs, run, range, views, dataflow, checkpoints, memory, this);
         operators = refresh.operators();
         refresh.start();
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);

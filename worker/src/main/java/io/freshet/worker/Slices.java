@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class Slices {
     private static final int PIECE_BYTES = 1 << 20;
 
-    /** Whether a step of several passes gives output after each. */
-    private static final boolean EARLY_OUTPUT = false;
-
     private final Env env;
     private final KeyRange range;
     private final int count;
@@ -52,6 +49,8 @@ final class Slices {
 
         @Nullable
         RangeOutput output;
+
+        boolean isFilled;
 
         Slice(RangeDataflow dataflow) {
             this.dataflow = dataflow;
@@ -266,8 +265,9 @@ final class Slices {
         return rows.array();
     }
 
+    /** A step gives output after each pass, but a fill is published only whole. */
     private static boolean hasOutput(Slice slice) {
-        return (EARLY_OUTPUT || slice.dataflow.stepComplete()) && slice.dataflow.hasOutput();
+        return (slice.isFilled || slice.dataflow.stepComplete()) && slice.dataflow.hasOutput();
     }
 
     private static void takeOutput(Slice slice, Moment step) {
@@ -278,6 +278,7 @@ final class Slices {
                         .map(delta -> new RangeOutput.ViewChanges(delta.viewId(), delta.rows(), delta.errors()))
                         .toList();
         boolean isLast = dataflow.stepComplete() && !dataflow.hasOutput();
+        slice.isFilled |= isLast;
         slice.output = new RangeOutput(step, changes, isLast, dataflow.evicted());
     }
 

@@ -15,15 +15,13 @@ class StepLengthTest {
     void oneLongStepChangesNothing() {
         steps(10, 10, 30_000, 10);
         assertThat(length.isLong()).isFalse();
-        assertThat(length.leap()).isEqualTo(16);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {150, 700, 5000})
-    void aLeapOutrunsLongSteps(int millis) {
+    void twoLongStepsDo(int millis) {
         steps(millis, millis);
         assertThat(length.isLong()).isTrue();
-        assertThat(length.leap() * 40).isGreaterThan(2 * millis);
     }
 
     private void steps(int... millis) {

@@ -32,7 +32,7 @@ public final class StreamedLoader extends Errand {
     private static final int VIEWS = 10;
 
     private final String source;
-    private final String name = uniqueName(BulkLoader.PREFIX);
+    private final String prefix = uniqueName(BulkLoader.PREFIX);
     private final List<Watcher> watchers;
     private final List<Long> positions = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
@@ -66,12 +66,12 @@ public final class StreamedLoader extends Errand {
     void takeTurn() throws SQLException {
         stop();
         persistIn("CREATE TABLE IF NOT EXISTS %s.%s_parcels (id int PRIMARY KEY, crate int, bin int)"
-                .formatted(source, name));
-        persistIn("CREATE TABLE IF NOT EXISTS %s.%s_crates (id int PRIMARY KEY)".formatted(source, name));
+                .formatted(source, prefix));
+        persistIn("CREATE TABLE IF NOT EXISTS %s.%s_crates (id int PRIMARY KEY)".formatted(source, prefix));
         for (Watcher watcher : watchers) {
             persistIn("""
                     CREATE MATERIALIZED VIEW IF NOT EXISTS %3$s AS SELECT p.id, c.id AS crate
-                    FROM %1$s.%2$s_parcels p LEFT JOIN %1$s.%2$s_crates c ON c.id = p.crate WHERE p.bin = %4$d""".formatted(source, name, watcher.view, watcher.bin));
+                    FROM %1$s.%2$s_parcels p LEFT JOIN %1$s.%2$s_crates c ON c.id = p.crate WHERE p.bin = %4$d""".formatted(source, prefix, watcher.view, watcher.bin));
         }
         watchers.forEach(watcher -> awaitSettled(watcher.view));
         watchers.forEach(Client::start);
@@ -97,12 +97,12 @@ public final class StreamedLoader extends Errand {
             }
             execute("""
                     INSERT INTO %1$s.%2$s_parcels SELECT id, -id, id %% %5$d FROM generate_series(%3$d, %4$d) id;
-                    INSERT INTO %1$s.%2$s_crates SELECT -id FROM generate_series(%3$d, %4$d) id""".formatted(source, name, (load - 1) * ROWS + 1, load * ROWS, VIEWS));
+                    INSERT INTO %1$s.%2$s_crates SELECT -id FROM generate_series(%3$d, %4$d) id""".formatted(source, prefix, (load - 1) * ROWS + 1, load * ROWS, VIEWS));
             long committed = System.nanoTime();
             long position = reported(connection(), "freshet.last_commit").at(source);
             positions.add(position);
             if (load == LOADS) {
-                Pause.millis((int) (stepNanos / 3_000_000));
+                Pause.millis(stepNanos / 3_000_000);
                 reachedMidway();
             }
             int before = (load - 1) * ROWS;
@@ -134,7 +134,7 @@ public final class StreamedLoader extends Errand {
         Watcher(Context context, int bin) {
             super(context, "streamed-watcher", bin, Duration.ofSeconds(4));
             this.bin = bin;
-            this.view = name + "_" + bin;
+            this.view = prefix + "_" + bin;
         }
 
         @Override

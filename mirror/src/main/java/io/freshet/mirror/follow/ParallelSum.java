@@ -107,11 +107,15 @@ final class ParallelSum {
     }
 
     private static <T> void inParallel(Env env, int tasks, IntFunction<T> task, Consumer<List<T>> done) {
+        List<Supplier<List<T>>> shares = IntStream.range(0, SLICES)
+                .<Supplier<List<T>>>mapToObj(
+                        share -> () -> IntStream.range(share * tasks / SLICES, (share + 1) * tasks / SLICES)
+                                .mapToObj(task)
+                                .toList())
+                .toList();
         env.compute(
-                Pool.Priority.BULK,
-                IntStream.range(0, tasks)
-                        .<Supplier<T>>mapToObj(place -> () -> task.apply(place))
-                        .toList(),
-                done);
+                Pool.Priority.PROMPT,
+                shares,
+                results -> done.accept(results.stream().flatMap(List::stream).toList()));
     }
 }

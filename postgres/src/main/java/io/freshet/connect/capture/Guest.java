@@ -140,8 +140,9 @@ final class Guest extends ForwardingEnv {
     private static Env loopOf(Env node, SourceDef source, String job) {
         return withInstances(
                 node.fork(source.name() + "-" + job),
-                protocol ->
-                        protocol.equals(ReadProtocol.PROTOCOL) ? source.name() : CaptureProtocol.instanceOf(source));
+                protocol -> protocol.equals(ReadProtocol.PROTOCOL) || protocol.equals(ReadProtocol.PUSH)
+                        ? source.name()
+                        : CaptureProtocol.instanceOf(source));
     }
 
     private static String prefixOf(SourceDef source) {

@@ -4,7 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
-import io.freshet.source.Selection;
+import io.freshet.runtime.net.Protocol;
 import io.freshet.source.wire.ReadProtocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -50,16 +50,34 @@ final class Gate {
 
     /** Takes the answer to one read. */
     interface Receiver {
-        void onChunk(ReadProtocol.Chunk chunk);
+        /** For an {@link ReadProtocol.Await}, whose answer goes to the {@link Purpose}. */
+        Receiver NONE = new Receiver() {};
 
-        void onNotKept();
+        default void onChunk(ReadProtocol.Chunk chunk) {}
+
+        default void onNotKept() {}
     }
 
-    private record Asked(ReadProtocol.Read rest, Receiver receiver, long sinceTick) {}
+    /** What the gate's links are for. */
+    interface Purpose {
+        /** The first request to a replica that the needs move to. */
+        ReadProtocol.Request opening();
+
+        default void onPushed(ReadProtocol.Pushed pushed, String replica) {}
+
+        /** The replica that has the needs has replayed this far. */
+        default void onProgress(long replayed) {}
+
+        /** The link that had the needs has ended. */
+        default void onLeft() {}
+    }
+
+    private record Asked(ReadProtocol.Need rest, Receiver receiver, long sinceTick) {}
 
     private final Env env;
     private final String source;
-    private final Selection selection;
+    private final Protocol<ReadProtocol.Request, ReadProtocol.Reply> protocol;
+    private final Purpose purpose;
     private final long salt;
     private final Deque<Asked> asked = new ArrayDeque<>();
 
@@ -75,10 +93,11 @@ final class Gate {
     private boolean reading = true;
     private boolean closed;
 
-    Gate(Env env, String source, Selection selection) {
+    Gate(Env env, String source, Protocol<ReadProtocol.Request, ReadProtocol.Reply> protocol, Purpose purpose) {
         this.env = env;
         this.source = source;
-        this.selection = selection;
+        this.protocol = protocol;
+        this.purpose = purpose;
         this.salt = env.random().nextLong();
         this.askedFavouriteNanos = env.nanoTime();
         rank();
@@ -86,7 +105,22 @@ final class Gate {
         this.current = peers.getFirst();
     }
 
-    void ask(ReadProtocol.Read read, Receiver receiver) {
+    /** Has the first need go to this replica. Call it before any is asked. */
+    void startAt(String replica) {
+        current = peers.stream()
+                .filter(peer -> peer.name.equals(replica))
+                .findFirst()
+                .orElse(current);
+    }
+
+    /** Sends the opening again, because it has changed. */
+    void reopen() {
+        if (current.link != null) {
+            current.link.send(purpose.opening());
+        }
+    }
+
+    void ask(ReadProtocol.Need read, Receiver receiver) {
         if (closed) {
             return;
         }
@@ -238,7 +272,7 @@ final class Gate {
         }
         Link<ReadProtocol.Request> link = next.connect();
         link.setReading(reading);
-        link.send(new ReadProtocol.Select(selection));
+        link.send(purpose.opening());
         asked.forEach(read -> link.send(read.rest()));
     }
 
@@ -256,6 +290,16 @@ final class Gate {
             }
         }
         read.receiver().onChunk(chunk);
+    }
+
+    private void onPushed(ReadProtocol.Pushed pushed) {
+        long head = pushed.end().head();
+        current.replayed = Math.max(current.replayed, head);
+        if (!asked.isEmpty() && needed() <= head && age() <= LATE_TICKS) {
+            askFavourite(needed());
+        }
+        asked.removeIf(need -> need.rest().upto() <= head);
+        purpose.onPushed(pushed, current.name);
     }
 
     /** One replica, and what is known of it. */
@@ -332,7 +376,7 @@ final class Gate {
         Link<ReadProtocol.Request> connect() {
             if (link == null) {
                 ticksSinceConnecting = 0;
-                link = env.network().connect(name, ReadProtocol.PROTOCOL, this);
+                link = env.network().connect(name, protocol, this);
             }
             return link;
         }
@@ -341,6 +385,9 @@ final class Gate {
             if (link != null) {
                 link.close();
                 link = null;
+                if (equals(current)) {
+                    purpose.onLeft();
+                }
             }
             replayed = UNKNOWN;
             watched = UNKNOWN;
@@ -352,8 +399,12 @@ final class Gate {
             quietTicks = 0;
             switch (reply) {
                 case ReadProtocol.Chunk chunk -> onChunk(chunk);
+                case ReadProtocol.Pushed pushed -> onPushed(pushed);
                 case ReadProtocol.Progress progress -> {
                     replayed = progress.replayed();
+                    if (equals(current)) {
+                        purpose.onProgress(replayed);
+                    }
                     boolean isLevel = homingAt != UNKNOWN && replayed >= homingAt && !equals(current);
                     homingAt = UNKNOWN;
                     if (isLevel) {

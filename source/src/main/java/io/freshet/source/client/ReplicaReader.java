@@ -13,8 +13,13 @@ public final class ReplicaReader implements SourceReader {
     private final String source;
 
     public ReplicaReader(Env env, String source) {
-        this.env = env.config().isBuiltIn(source) ? env : ForwardingEnv.withInstances(env, _ -> source);
+        this.env = reaching(env, source);
         this.source = source;
+    }
+
+    /** The same loop, whose links go to this source's replicas. */
+    static Env reaching(Env env, String source) {
+        return env.config().isBuiltIn(source) ? env : ForwardingEnv.withInstances(env, _ -> source);
     }
 
     @Override

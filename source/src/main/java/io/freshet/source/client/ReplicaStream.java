@@ -36,7 +36,12 @@ final class ReplicaStream implements SourceReader.RowStream {
 
     ReplicaStream(Env env, String source, Selection selection) {
         this.env = env;
-        this.gate = new Gate(env, source, selection);
+        this.gate = new Gate(env, source, ReadProtocol.PROTOCOL, () -> new ReadProtocol.Select(selection));
+    }
+
+    /** Has the first read go to this replica. */
+    void startAt(String replica) {
+        gate.startAt(replica);
     }
 
     @Override

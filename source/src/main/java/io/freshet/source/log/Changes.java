@@ -62,6 +62,10 @@ public final class Changes {
         return tableAt;
     }
 
+    public int length() {
+        return nextAt - tableAt;
+    }
+
     public long tableId() {
         return RowFormat.word(data, tableAt);
     }

@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.source.log.LogWalk;
 import io.freshet.source.wire.ReadProtocol;
 import io.freshet.storage.SpillingMap;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.freshet.source.replica;
 
 import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogWalk;
+import io.freshet.source.log.Projector;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.ArrayDeque;
 import java.util.Deque;

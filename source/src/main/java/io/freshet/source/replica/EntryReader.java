@@ -1,11 +1,13 @@
 package io.freshet.source.replica;
 
 import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogWalk;
+import io.freshet.source.wire.ReadProtocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gets one reader its entries: from memory at once, or from the disk a page at a time. */
-final class EntryReader {
+final class EntryReader implements LogWalk.Entries {
     private final ReplicaLog log;
     private final Runnable onLoaded;
     private List<CommittedEntry> page = List.of();
@@ -18,9 +20,13 @@ final class EntryReader {
         this.onLoaded = onLoaded;
     }
 
-    /** An entry that has been received. Null means that it is being loaded, or else that it {@link #isMissing}. */
-    @Nullable
-    CommittedEntry get(long sequence) {
+    LogWalk walk(ReadProtocol.LogRange range) {
+        long found = log.sequenceAt(range.after());
+        return new LogWalk(this, found < 0 ? -1 : Math.max(found, sequenceAt(range.after())), range);
+    }
+
+    @Override
+    public @Nullable CommittedEntry get(long sequence) {
         CommittedEntry entry = log.recent(sequence);
         if (entry != null) {
             page = List.of();
@@ -41,12 +47,13 @@ final class EntryReader {
     }
 
     /** Whether an entry that was asked for is no longer kept, or is damaged. */
-    boolean isMissing() {
+    @Override
+    public boolean isMissing() {
         return missing;
     }
 
     /** The last sequence number in the loaded page at which the head was at most this position, or -1. */
-    long sequenceAt(long position) {
+    private long sequenceAt(long position) {
         for (CommittedEntry entry : page.reversed()) {
             if (entry.point().head() <= position) {
                 return entry.point().sequence();

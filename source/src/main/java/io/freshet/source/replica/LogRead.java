@@ -1,6 +1,7 @@
 package io.freshet.source.replica;
 
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.LogWalk;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.ReadProtocol;

@@ -3,6 +3,7 @@ package io.freshet.source.replica;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.log.Projector;
 import io.freshet.source.wire.ReadProtocol;
 import io.freshet.storage.SpillingMap;
 import java.time.Duration;
@@ -23,7 +24,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private final Env env;
     private final Link<ReadProtocol.Reply> link;
     private final Replica replica;
-    private final ReplicaLog log;
+
     private final Consumer<ReadSession> onEnded;
     private final EntryReader entries;
     private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
@@ -45,7 +46,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         this.env = env;
         this.link = link;
         this.replica = replica;
-        this.log = log;
+
         this.onEnded = onEnded;
         this.entries = new EntryReader(log, this::work);
     }
@@ -58,6 +59,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
                 watched = watch.position();
                 reportProgress();
             }
+            case ReadProtocol.Follow _, ReadProtocol.Await _ -> close();
             case ReadProtocol.Took _ -> {
                 untaken--;
                 work();
@@ -209,11 +211,9 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         Projector selected = Check.notNull(projector, "the stream's selection");
         return switch (read) {
             case ReadProtocol.ReadSnapshot snapshot ->
-                new SnapshotRead(snapshot, selected, replica.database(), replica.storage(), env.disk(), log, entries);
-            case ReadProtocol.ReadChanges changes ->
-                new ChangesRead(changes, new LogWalk(log, entries, changes.range()), selected);
-            case ReadProtocol.ReadLog whole ->
-                new LogRead(new LogWalk(log, entries, whole.range()), replica.database());
+                new SnapshotRead(snapshot, selected, replica.database(), replica.storage(), env.disk(), entries);
+            case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
+            case ReadProtocol.ReadLog whole -> new LogRead(entries.walk(whole.range()), replica.database());
         };
     }
 }

@@ -7,6 +7,8 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.source.Selection;
 import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogWalk;
+import io.freshet.source.log.Projector;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.TableView;
@@ -67,16 +69,13 @@ final class SnapshotRead implements ActiveRead {
             Database database,
             Storage storage,
             Disk disk,
-            ReplicaLog log,
             EntryReader entries) {
         KeyRange range = projector.selection().range();
         this.storage = storage;
         this.disk = disk;
         this.position = read.upto();
         this.projector = projector;
-        this.laterChanges = new LogWalk(
-                log,
-                entries,
+        this.laterChanges = entries.walk(
                 new ReadProtocol.LogRange(position, 0, database.point().head()));
         this.firstPlace = Math.ceilDiv(range.index() * RowMapView.END, range.count());
         this.endPlace = Math.ceilDiv((range.index() + 1) * RowMapView.END, range.count());

@@ -5,6 +5,8 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogPoint;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadProtocol {
     public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 3, Request.class, Reply.class);
+
+    /** The link on which a replica pushes its log to a process. It takes only {@link Follow}, {@link Await} and {@link Watch}. */
+    public static final Protocol<Request, Reply> PUSH = Protocol.of("source-push", 1, Request.class, Reply.class);
 
     /** How often a replica shows that it is alive while a reader waits for it. */
     public static final Duration HEARTBEAT = Duration.ofMillis(50);
@@ -36,11 +41,30 @@ public final class ReadProtocol {
     @Tag(6)
     public record Took() implements Request {}
 
-    /** A read, or what is left of one. */
-    public sealed interface Read extends Request {
+    /**
+     * Asks for {@link Pushed} entries from wherever the replica stands, or changes what the next ones hold.
+     *
+     * @param edition rises with each selection
+     */
+    @Tag(7)
+    public record Follow(long edition, Selection selection) implements Request {}
+
+    /** A request that only a replica which is far enough can answer. */
+    public sealed interface Need extends Request {
         /** The position that the replica must have replayed. */
         long upto();
     }
+
+    /**
+     * Has the entries up to a position pushed as soon as it is replayed, however few they are.
+     *
+     * @param neededAfter the position after which the process may still read the log
+     */
+    @Tag(8)
+    public record Await(long upto, long neededAfter) implements Need {}
+
+    /** A read, or what is left of one. */
+    public sealed interface Read extends Need {}
 
     /** The rows at a position, from this place in this table of the selection on. */
     @Tag(3)
@@ -76,6 +100,21 @@ public final class ReadProtocol {
 
     @Tag(1)
     public record Progress(long replayed) implements Reply {}
+
+    /**
+     * Entries that the replica has replayed, each with the position that it proves, and without most of what is not selected.
+     *
+     * @param from where they begin. If the last ones ended elsewhere, the replica has skipped some.
+     * @param edition the selection that they were cut down to
+     * @param unknownTables those of it that this replica can't answer for
+     */
+    @Tag(6)
+    public record Pushed(LogPoint from, List<CommittedEntry> entries, long edition, long[] unknownTables)
+            implements Reply {
+        public LogPoint end() {
+            return entries.isEmpty() ? from : entries.getLast().point();
+        }
+    }
 
     /** Part of the oldest unfinished read. */
     public sealed interface Chunk extends Reply {

@@ -1,8 +1,5 @@
-package io.freshet.source.replica;
+package io.freshet.source.log;
 
-import io.freshet.source.log.Changes;
-import io.freshet.source.log.CommittedEntry;
-import io.freshet.source.log.LogEntry;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +8,7 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through the changes of a range of replayed positions, in their order. */
-final class LogWalk {
+public final class LogWalk {
     private static final int STEP_BYTES = 1 << 20;
     private static final long NO_SEAL = -1;
 
@@ -20,21 +17,30 @@ final class LogWalk {
      *
      * @param positionOf gives the position of the transaction which ends at {@code ends[i]}
      */
-    record Span(IntToLongFunction positionOf, byte[] data, int[] ends, int from, int to) {
-        int start(int transaction) {
+    public record Span(IntToLongFunction positionOf, byte[] data, int[] ends, int from, int to) {
+        public int start(int transaction) {
             return transaction == 0 ? 0 : ends[transaction - 1];
         }
 
-        Changes changes() {
+        public Changes changes() {
             return new Changes(data, start(from), start(to));
         }
 
-        int byteSize() {
+        public int byteSize() {
             return start(to) - start(from);
         }
     }
 
-    private final EntryReader entries;
+    /** Where a walk gets its entries. */
+    public interface Entries {
+        /** Null means that the entry is being loaded, or else that it {@link #isMissing}. */
+        @Nullable
+        CommittedEntry get(long sequence);
+
+        boolean isMissing();
+    }
+
+    private final Entries entries;
     private final long upto;
     private long position;
     private long afterPiece;
@@ -43,31 +49,31 @@ final class LogWalk {
     /** A big transaction's position comes after its pieces, so the walk goes back for them when it meets the seal. */
     private long sealPosition = NO_SEAL;
 
-    LogWalk(ReplicaLog log, EntryReader entries, ReadProtocol.LogRange range) {
+    /** Starts after a sequence number that is before the range, or at -1 if that is not kept. */
+    public LogWalk(Entries entries, long start, ReadProtocol.LogRange range) {
         this.entries = entries;
         this.upto = range.upto();
         this.position = range.after();
         this.afterPiece = range.afterPiece();
-        long found = log.sequenceAt(position);
-        this.sequence = found < 0 ? -1 : Math.max(found, entries.sequenceAt(position));
+        this.sequence = start;
     }
 
-    boolean isFinished() {
+    public boolean isFinished() {
         return position >= upto;
     }
 
     /** Whether the rest of the range can't be read here. */
-    boolean isNotKept() {
+    public boolean isNotKept() {
         return !isFinished() && (sequence < 0 || entries.isMissing());
     }
 
     /** What has not been returned yet. */
-    ReadProtocol.LogRange rest() {
+    public ReadProtocol.LogRange rest() {
         return new ReadProtocol.LogRange(position, afterPiece, upto);
     }
 
     /** About the next megabyte. If there is nothing and the walk can go on, the reader is loading entries. */
-    List<Span> next() {
+    public List<Span> next() {
         List<Span> spans = new ArrayList<>();
         long bytes = 0;
         while (!isFinished() && sequence >= 0 && bytes < STEP_BYTES) {

@@ -1,4 +1,4 @@
-package io.freshet.source.replica;
+package io.freshet.source.log;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -7,7 +7,6 @@ import io.freshet.core.storage.Slice;
 import io.freshet.plan.Padding;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
-import io.freshet.source.log.Changes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -17,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts rows and changes down to a {@link Selection}, and gathers them by table and slice. One thread uses it at a time. */
-final class Projector {
+public final class Projector {
     private final Selection selection;
     private final RowBatch.Builder[] gathered;
     /** A table's places in the selection. */
@@ -33,7 +32,7 @@ final class Projector {
     private final RowBuilder oldColumns = new RowBuilder();
     private final RowBuilder newColumns = new RowBuilder();
 
-    Projector(Selection selection) {
+    public Projector(Selection selection) {
         this.selection = selection;
         this.gathered = new RowBatch.Builder[selection.tables().size() * selection.slices()];
         Arrays.setAll(gathered, _ -> RowBatch.builder());
@@ -49,30 +48,30 @@ final class Projector {
         }
     }
 
-    Selection selection() {
+    public Selection selection() {
         return selection;
     }
 
     /** Whether the change that the cursor stands on is in a selected table and in the key range. */
-    boolean selects(Changes change) {
+    public boolean selects(Changes change) {
         return placesOfTable.containsKey(change.tableId())
                 && (selection.range().count() == 1
                         || selection.range().contains(change.key().hash()));
     }
 
-    void addRow(int table, Slice key, Slice row) {
+    public void addRow(int table, Slice key, Slice row) {
         gather(table, sliceOf(key), 1, project(table, row, newColumns));
     }
 
     /** Adds the selected ones among these changes. An update's two rows are adjacent. */
-    void addChanges(Changes changes) {
+    public void addChanges(Changes changes) {
         while (changes.next()) {
             addChange(changes);
         }
     }
 
     /** Adds the change that the cursor stands on, if it is selected. */
-    void addChange(Changes change) {
+    public void addChange(Changes change) {
         if (selects(change)) {
             IntArrayList places = placesOfTable.get(change.tableId());
             int slice = sliceOf(change.key());
@@ -83,17 +82,17 @@ final class Projector {
     }
 
     /** The size of the rows that have been gathered. */
-    long byteSize() {
+    public long byteSize() {
         return byteSize;
     }
 
     /** The most by which a row may grow when it is completed. */
-    int paddingBytes() {
+    public int paddingBytes() {
         return paddingBytes;
     }
 
     /** Hands over what has been gathered. */
-    List<SourceReader.TableRows> take() {
+    public List<SourceReader.TableRows> take() {
         List<SourceReader.TableRows> rows = new ArrayList<>();
         int slices = selection.slices();
         for (int place = 0; place < gathered.length; place++) {

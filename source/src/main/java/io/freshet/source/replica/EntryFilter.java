@@ -1,0 +1,106 @@
+package io.freshet.source.replica;
+
+import io.freshet.core.KeyRange;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.Selection;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogEntry;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts entries down to what one process reads, and leaves them entries: without the changes of other tables and keys, and with nulls
+ * for the unread values of long rows. Short rows cost less to send than to take apart.
+ */
+final class EntryFilter {
+    private static final int LONG_ROW_BYTES = 200;
+    private static final LogEntry NOTHING = new LogEntry.Commits(new int[0], new byte[0], List.of());
+
+    private final KeyRange range;
+    private final Long2ObjectMap<BitSet> columns = new Long2ObjectLinkedOpenHashMap<>();
+    private final RowBuilder oldRow = new RowBuilder();
+    private final RowBuilder newRow = new RowBuilder();
+
+    EntryFilter(Selection selection) {
+        this.range = selection.range();
+        for (Selection.TableColumns table : selection.tables()) {
+            IntStream.of(table.columns()).forEach(columns.computeIfAbsent(table.tableId(), _ -> new BitSet())::set);
+        }
+    }
+
+    LongStream tables() {
+        return columns.keySet().longStream();
+    }
+
+    CommittedEntry apply(CommittedEntry whole) {
+        LogEntry entry = switch (whole.entry()) {
+            case LogEntry.Commits commits -> {
+                int[] ends = commits.ends().clone();
+                yield new LogEntry.Commits(ends, cut(commits.changes(), ends), List.of());
+            }
+            case LogEntry.SparseCommits commits -> {
+                int[] ends = commits.ends().clone();
+                yield new LogEntry.SparseCommits(
+                        commits.positions(), ends, cut(commits.changes(), ends), commits.head());
+            }
+            case LogEntry.Piece piece ->
+                new LogEntry.Piece(piece.emptiedTables(), cut(piece.changes(), new int[] {piece.changes().length}));
+            case LogEntry.Seal _, LogEntry.SparseSeal _, LogEntry.Discard _ -> whole.entry();
+            default -> NOTHING;
+        };
+        return new CommittedEntry(whole.parentLineage(), whole.point(), entry);
+    }
+
+    /** Moves the transactions' ends to where they are in the result. */
+    private byte[] cut(byte[] changes, int[] ends) {
+        RowBuilder kept = new RowBuilder();
+        int start = 0;
+        for (int i = 0; i < ends.length; i++) {
+            for (Changes change = new Changes(changes, start, ends[i]); change.next(); ) {
+                BitSet read = columns.get(change.tableId());
+                if (read == null
+                        || (range.count() > 1 && !range.contains(change.key().hash()))) {
+                    continue;
+                }
+                if (change.length() <= LONG_ROW_BYTES) {
+                    kept.addEncoded(changes, change.start(), change.length());
+                } else {
+                    Changes.append(
+                            kept,
+                            change.tableId(),
+                            change.key(),
+                            blank(change.oldRow(), read, oldRow),
+                            blank(change.newRow(), read, newRow));
+                }
+            }
+            start = ends[i];
+            ends[i] = kept.length();
+        }
+        return kept.toBytes();
+    }
+
+    private static @Nullable Slice blank(@Nullable Slice row, BitSet read, RowBuilder scratch) {
+        if (row == null || row.length() <= LONG_ROW_BYTES) {
+            return row;
+        }
+        scratch.clear();
+        for (int at = row.offset(), column = 0; at < row.offset() + row.length(); column++) {
+            int end = RowFormat.skip(row.data(), at);
+            if (read.get(column)) {
+                scratch.addEncoded(row.data(), at, end - at);
+            } else {
+                scratch.addNull();
+            }
+            at = end;
+        }
+        return Slice.of(scratch);
+    }
+}

@@ -1,0 +1,154 @@
+package io.freshet.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.KeyRange;
+import io.freshet.sim.SimNode;
+import io.freshet.source.client.PushedChanges;
+import io.freshet.source.client.PushedLogs;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Streams that share a process's pushed log give what reads of their own would. */
+class PushedLogTest {
+    private static final String SCHEMA =
+            "CREATE TABLE s.t (id bigint PRIMARY KEY, a bigint, b bigint); CREATE TABLE s.wide (id bigint PRIMARY KEY, note text, a bigint)";
+
+    private final MeterRegistry metrics = new SimpleMeterRegistry();
+    private SimulatedSource source;
+    private PushedLogs logs;
+    private long head;
+
+    private final class Reader {
+        final Selection selection;
+        final PushedChanges stream;
+        long position = head;
+
+        Reader(String table, KeyRange range, int... columns) {
+            selection = new Selection(
+                    List.of(new Selection.TableColumns(source.sql.table(table).id(), columns)), range);
+            stream = logs.open(source.client, SimulatedSource.NAME, selection);
+        }
+
+        /** Reads up to the head, and returns how many rows that gave. */
+        int catchUp() {
+            Collected shared = new Collected();
+            Collected own = new Collected();
+            stream.changes(position, head, shared);
+            source.sim.runUntil(shared::hasEnded);
+            SourceReader.RowStream alone = source.reader.open(selection);
+            alone.changes(position, head, own);
+            source.sim.runUntil(own::hasEnded);
+            alone.close();
+            assertThat(shared.completed).isEqualTo(1);
+            assertThat(shared.rows).isEqualTo(own.rows);
+            position = head;
+            return shared.entries;
+        }
+    }
+
+    private void start(long memoryBytes) {
+        source = new SimulatedSource(
+                1, SCHEMA.replace("s.", SimulatedSource.NAME + "."), "storage.memory_bytes", memoryBytes);
+        ((CompositeMeterRegistry) source.client.metrics()).add(metrics);
+        logs = new PushedLogs(source.client);
+    }
+
+    private void load(long first, long last) {
+        head = source.load("t", first, last, id -> new long[] {id, id % 7, -id});
+    }
+
+    private void commit(String statement) {
+        head = SimulatedSource.position(source.commit(statement.formatted(SimulatedSource.NAME)));
+    }
+
+    private double readsAlone() {
+        return metrics.counter("freshet.worker.unshared.reads").count();
+    }
+
+    @Test
+    void readersOfOtherTablesColumnsAndKeysNeedNoReadsOfTheirOwn() {
+        start(1 << 30);
+        List<Reader> readers = List.of(
+                new Reader("t", KeyRange.ALL, 0, 2),
+                new Reader("wide", KeyRange.ALL, 2),
+                new Reader("t", new KeyRange(1, 3), 0));
+        load(1, 10);
+        readers.forEach(Reader::catchUp);
+        double atFirst = readsAlone();
+
+        load(11, 60_010);
+        commit("INSERT INTO %s.wide VALUES (1, repeat('x', 5000), 7), (2, 'y', 8)");
+        commit("UPDATE %s.wide SET a = 9 WHERE id = 1");
+        assertThat(readers.get(0).catchUp()).isEqualTo(60_000);
+        commit("UPDATE %s.t SET b = 0 WHERE id < 6");
+        assertThat(readers.get(0).catchUp()).isEqualTo(10);
+        assertThat(readers.get(1).catchUp()).isEqualTo(4);
+        assertThat(readers.get(2).catchUp()).isBetween(19_000, 21_000);
+        assertThat(readsAlone()).isEqualTo(atFirst);
+    }
+
+    @Test
+    void aNewReaderIsNotServedEntriesThatWereCutDownWithoutIt() {
+        start(1 << 30);
+        Reader slow = new Reader("wide", KeyRange.ALL, 0);
+        Reader quick = new Reader("wide", KeyRange.ALL, 0);
+        load(1, 10);
+        slow.catchUp();
+        load(11, 20);
+        quick.catchUp();
+
+        Reader late = new Reader("t", KeyRange.ALL, 0);
+        late.position = slow.position;
+        load(21, 30);
+        assertThat(late.catchUp()).isEqualTo(20);
+    }
+
+    @Test
+    void aTransactionThatTheProcessHasNoRoomForIsReadAlone() {
+        start(1 << 20);
+        Reader reader = new Reader("t", KeyRange.ALL, 0, 1);
+        load(1, 10);
+        reader.catchUp();
+        double atFirst = readsAlone();
+
+        load(11, 60_010);
+        assertThat(reader.catchUp()).isEqualTo(60_000);
+        load(70_001, 70_010);
+        assertThat(reader.catchUp()).isEqualTo(10);
+        assertThat(readsAlone()).isEqualTo(atFirst + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kill", "pause", "lag"})
+    void theLogMovesOnFromEachReplicaInTurn(String fault) {
+        start(1 << 30);
+        Reader reader = new Reader("t", KeyRange.ALL, 0, 1);
+        long next = 1;
+        for (String name : source.sim.config().replicas(SimulatedSource.NAME)) {
+            SimNode replica = source.sim.node(name);
+            for (int round = 0; round < 3; round++, next += 10) {
+                if (round == 1) {
+                    switch (fault) {
+                        case "kill" -> replica.kill();
+                        case "pause" -> replica.pause();
+                        default -> source.lag(name, Duration.ofMinutes(1));
+                    }
+                }
+                load(next, next + 9);
+                Duration began = source.sim.elapsed();
+                assertThat(reader.catchUp()).isEqualTo(10);
+                assertThat(source.sim.elapsed().minus(began)).isLessThan(Duration.ofMillis(600));
+            }
+            replica.kill();
+            replica.start(ReplicaNode::start);
+            source.sim.runFor(Duration.ofSeconds(3));
+        }
+    }
+}

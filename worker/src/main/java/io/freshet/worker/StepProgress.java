@@ -1,0 +1,82 @@
+package io.freshet.worker;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+
+/** How a run is getting on with the oldest of its steps that the stores don't have yet, for its standbys to know. */
+final class StepProgress {
+    /** A shorter step is over before a standby would wonder. */
+    private static final long LONG_NANOS = Duration.ofMillis(60).toNanos();
+
+    /** A step with fewer rows isn't long for its input, and may be stuck where a standby would not be. */
+    private static final int BIG_ROWS = 5000;
+
+    /**
+     * A million rows may take 2 s. A standby that joins in, overtakes and then sends the whole step again needs about a second more, so it
+     * can improve only on a holder that is slower than this.
+     */
+    private static final long NANOS_A_ROW = 3000;
+
+    /** What the first passes may take beyond that, while their code is cold, and the longest that any one may take. */
+    private static final long PASS_NANOS = Duration.ofMillis(700).toNanos();
+
+    /** A step that takes long, and whether it is still being computed, and too slowly. */
+    record Report(long from, long to, boolean late) {}
+
+    private static final class Step {
+        final long from;
+        final long to;
+        long beganNanos;
+        long lastInputNanos;
+        long rows;
+        boolean isComputed;
+
+        Step(long from, long to, long nowNanos) {
+            this.from = from;
+            this.to = to;
+            this.beganNanos = nowNanos;
+        }
+    }
+
+    private final Deque<Step> steps = new ArrayDeque<>();
+
+    void released(long from, long to, long nowNanos) {
+        steps.add(new Step(from, to, nowNanos));
+    }
+
+    /** A pass of the step to this version begins, with so many rows in all the run's ranges. */
+    void inputTaken(long version, long rows, long nowNanos) {
+        for (Step step : steps) {
+            if (step.to == version) {
+                step.rows += rows;
+                step.lastInputNanos = nowNanos;
+            }
+        }
+    }
+
+    /** The step to this version has been delivered, so the later ones can begin. */
+    void computed(long version, long nowNanos) {
+        for (Step step : steps) {
+            step.isComputed = step.to <= version;
+            step.beganNanos = step.isComputed ? step.beganNanos : nowNanos;
+        }
+    }
+
+    /** Forgets the steps that are not {@code owed} to a store, and describes the next if it takes long. */
+    Optional<Report> report(LongPredicate owed, long nowNanos) {
+        while (!steps.isEmpty() && steps.getFirst().isComputed && !owed.test(steps.getFirst().to)) {
+            steps.removeFirst();
+        }
+        Step step = steps.peekFirst();
+        if (step == null || nowNanos - step.beganNanos < LONG_NANOS) {
+            return Optional.empty();
+        }
+        boolean keepsPace = step.rows >= BIG_ROWS
+                && nowNanos - step.lastInputNanos <= PASS_NANOS
+                && nowNanos - step.beganNanos <= PASS_NANOS + step.rows * NANOS_A_ROW;
+        return Optional.of(new Report(step.from, step.to, !step.isComputed && !keepsPace));
+    }
+}

@@ -1,0 +1,34 @@
+package io.freshet.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StepProgressTest {
+    private static final long MS = 1_000_000;
+
+    private final StepProgress progress = new StepProgress();
+
+    @ParameterizedTest
+    @CsvSource({"50000, false", "10000, true", "10, true"})
+    void aStepIsLateUnlessItsInputExplainsItsLength(int rowsAPass, boolean late) {
+        progress.released(1, 2, 0);
+        assertThat(progress.report(_ -> true, 20 * MS)).isEmpty();
+        for (int millis = 0; millis < 2000; millis += 100) {
+            progress.inputTaken(2, rowsAPass, millis * MS);
+        }
+        assertThat(progress.report(_ -> true, 2000 * MS)).contains(new StepProgress.Report(1, 2, late));
+    }
+
+    @Test
+    void aStuckPassIsLateHoweverQuickTheOthersWereButAStoreThatTakesLongIsNot() {
+        progress.released(1, 2, 0);
+        progress.inputTaken(2, 1_000_000, 100 * MS);
+        assertThat(progress.report(_ -> true, 1000 * MS)).contains(new StepProgress.Report(1, 2, true));
+        progress.computed(2, 1100 * MS);
+        assertThat(progress.report(_ -> true, 9000 * MS)).contains(new StepProgress.Report(1, 2, false));
+        assertThat(progress.report(_ -> false, 9000 * MS)).isEmpty();
+    }
+}
