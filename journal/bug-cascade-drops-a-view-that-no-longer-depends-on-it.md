@@ -14,4 +14,4 @@ It is done in the binder, since a repeatable block binds to the definitions at i
 **Cost.** A block also gets `40001` if such a view was dropped or planned again meanwhile, where it could have gone through. Not timed.
 
 **A bug that this caused, which is open.** Another tester found that the guard goes by a definition's id, which a renewal or an input's replacement changes too.
-So a block's `CASCADE` just after `ADD COLUMN` can get `40001` with no other client (`migration-conflicts-with-the-renewal-that-it-set-off`). No fix was tried. A conflict can be retried, and a dropped view is lost, so the fix stays.
+So a block's `CASCADE` just after `ADD COLUMN` can get `40001` with no other client (`migration-conflicts-with-the-renewal-that-it-set-off`). [Versions of objects](catalog-of-entries.md) ended that later.

@@ -1,6 +1,7 @@
 package io.freshet.controller;
 
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Property;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.runtime.Env;
@@ -50,12 +51,17 @@ final class CatalogSpread {
         }
     }
 
-    /** A role that they make has none to lose. */
+    /** A role that they make has none to lose, and an object no earlier owner. */
     private static boolean takeRights(List<CatalogChange> changes) {
         Set<Long> made = new HashSet<>();
         for (CatalogChange change : changes) {
             if (change instanceof CatalogChange.ChangeRole(RoleChange.Create(RoleDef role))) {
                 made.add(role.id());
+            } else if (madeBy(change) != 0) {
+                made.add(madeBy(change));
+            } else if (change instanceof CatalogChange.SetProperty(Property.Owner owner)
+                    && !made.contains(owner.object())) {
+                return true;
             } else if (change instanceof CatalogChange.ChangeRole(RoleChange other)
                     && !other.loser().stream().allMatch(made::contains)) {
                 return true;
@@ -71,6 +77,17 @@ final class CatalogSpread {
             release();
         });
         release();
+    }
+
+    /** The id of the object that it makes, or 0. */
+    private static long madeBy(CatalogChange change) {
+        return switch (change) {
+            case CatalogChange.CreateView create -> create.view().relation();
+            case CatalogChange.CreateTable create -> create.table().id();
+            case CatalogChange.CreateSchema create -> create.schema().id();
+            case CatalogChange.DefineInlined define -> define.definition().id();
+            default -> 0;
+        };
     }
 
     /** Waits for every gateway of the cluster, even one that has no link, and gives the names of those that it gave up on. */

@@ -22,6 +22,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogDelta;
 import io.freshet.plan.CatalogEntry;
 import io.freshet.plan.EarlierCatalog;
+import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Membership;
 import java.util.ArrayList;
@@ -343,9 +344,15 @@ final class ControllerState {
                 .toList());
     }
 
-    private Effect changeCatalog(CatalogDelta delta) {
+    private Effect changeCatalog(CatalogDelta logged) {
         Catalog before = catalog;
-        catalog = delta.applyTo(before);
+        Catalog unplaced = logged.applyTo(before);
+        CatalogDelta delta = logged.naming(object -> {
+            Moment floor = moments.latest(unplaced.storedSourcesOf(object));
+            return new Property.Naming(object, moments.heads(), floor == null ? null : floor.frontier());
+        });
+        catalog = unplaced.namesVersion() < unplaced.version() ? unplaced : delta.applyTo(before);
+        moments.nameFromNowOn(catalog.namesVersion());
         before.sources().stream()
                 .filter(name -> !catalog.sources().contains(name))
                 .forEach(moments::forget);
@@ -416,6 +423,7 @@ final class ControllerState {
     private void restore(List<CatalogEntry> entries, Image.V2 image) {
         catalog = Catalog.of(new Catalog.Snapshot(image.catalogVersion(), entries));
         moments = new MomentLog(image.moments());
+        moments.nameFromNowOn(catalog.namesVersion());
         placement = image.placement();
         receipts = new CatalogReceipts(image.receipts());
         witness = new Witness(image.witness());

@@ -78,12 +78,12 @@ final class Witness {
                     .filter(present -> present.id() == view.id() || present.since() != null)
                     .isEmpty()) {
                 lastDropVersion = after.version();
-                droppedViews.addLast(new DroppedView(view.name(), view.sources()));
+                droppedViews.addLast(new DroppedView(view.storedName(), view.sources()));
                 if (view.since() != null) {
                     view.since()
                             .tombstones()
                             .frontiers()
-                            .forEach(last -> droppedViews.addLast(new DroppedView(view.name(), last.sources())));
+                            .forEach(last -> droppedViews.addLast(new DroppedView(view.storedName(), last.sources())));
                 }
             }
         }
@@ -105,7 +105,7 @@ final class Witness {
         }
         Set<DroppedView> suspects = new LinkedHashSet<>(droppedViews);
         if (hasForgottenDrops) {
-            catalog.views().forEach(view -> suspects.add(new DroppedView(view.name(), view.sources())));
+            catalog.views().forEach(view -> suspects.add(new DroppedView(view.storedName(), view.sources())));
         }
         SortedMap<String, Tombstones> byName = new TreeMap<>();
         for (DroppedView view : suspects) {

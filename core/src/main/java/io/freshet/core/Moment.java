@@ -1,6 +1,7 @@
 package io.freshet.core;
 
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry in the log of real moments: positions that the sources all stood at, at one instant.
@@ -10,10 +11,25 @@ import java.util.Collection;
  * @param timeMicros microseconds since 1970. It goes back only while no view reads it.
  * @param tickMicros when it was taken, on the controller's monotonic clock. Only lag is measured with it.
  * @param frontier the positions
+ * @param namesVersion the last version of the catalog before it in which a name came to stand for other rows; null if none has
  */
-public record Moment(long seq, long timeMicros, long tickMicros, Frontier frontier) {
+public record Moment(
+        long seq,
+        long timeMicros,
+        long tickMicros,
+        Frontier frontier,
+        @Nullable Long namesVersion) {
+    public Moment(long seq, long timeMicros, long tickMicros, Frontier frontier) {
+        this(seq, timeMicros, tickMicros, frontier, null);
+    }
+
+    /** Whether names mean the same at this moment as in a catalog of this version. */
+    public boolean isNamedBy(long catalogVersion) {
+        return namesVersion == null || namesVersion <= catalogVersion;
+    }
+
     /** This moment as a view over {@code sources} publishes it. */
     public Moment restrict(Collection<String> sources) {
-        return new Moment(seq, timeMicros, tickMicros, frontier.restrict(sources));
+        return new Moment(seq, timeMicros, tickMicros, frontier.restrict(sources), namesVersion);
     }
 }

@@ -11,6 +11,10 @@ public enum SqlState {
     SUCCESSFUL_COMPLETION("00000"),
     @Tag(130)
     WARNING("01000"),
+    @Tag(131)
+    DUPLICATE_FUNCTION("42723"),
+    @Tag(132)
+    INVALID_FUNCTION_DEFINITION("42P13"),
     @Tag(2)
     CONNECTION_FAILURE("08006"),
     @Tag(3)

@@ -2,6 +2,7 @@ package io.freshet.expr;
 
 import io.freshet.core.SqlError;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.value.ValueType;
 import java.util.List;
 import java.util.Set;
@@ -14,18 +15,37 @@ public final class ExprText {
 
     private final List<String> columns;
 
-    private ExprText(List<String> columns) {
+    private final boolean isExact;
+
+    private ExprText(List<String> columns, boolean isExact) {
+        this.isExact = isExact;
         this.columns = columns;
     }
 
     /** The text of an expression over columns with these names. */
     public static String of(Expr expr, List<String> columns) {
-        return new ExprText(columns).text(expr);
+        return new ExprText(columns, false).text(expr);
+    }
+
+    /** An expression that reads no column, with every cast and call, so that SQL reads it as the same. */
+    public static String exact(Expr expr) {
+        return new ExprText(List.of(), true).text(expr);
     }
 
     private String text(Expr expr) {
         return switch (expr) {
             case Expr.Column column -> columns.get(column.index());
+            case Expr.Literal literal
+            when isExact
+                    && literal.type().kind() != TypeKind.INT4
+                    && !literal(literal).contains("::") ->
+                literal(literal) + "::" + literal.type().withoutModifier();
+            // Only an explicit cast may cut a value short.
+            case Expr.Cast(Expr operand, SqlType type, boolean cuts)
+            when isExact -> "CAST(" + text(operand) + " AS " + (cuts ? type : type.withoutModifier()) + ")";
+            case Expr.Call call
+            when isExact && Character.isJavaIdentifierStart(call.name().charAt(0)) && !UNSEEN.contains(call.name()) ->
+                Identifiers.quote(call.name()) + list(call, ", ");
             case Expr.Literal literal -> literal(literal);
             case Expr.Param param -> "$" + (param.index() + 1);
             case Expr.Now _ -> "now()";

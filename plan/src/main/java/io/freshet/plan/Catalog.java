@@ -5,12 +5,16 @@ import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +38,11 @@ public final class Catalog {
     /** The schema of the views that name no other. */
     public static final String PUBLIC = "public";
 
+    public static final List<String> DEFAULT_PATH = List.of(PUBLIC);
+
+    /** Gateways compute what these hold. */
+    public static final List<String> SYSTEM_SCHEMAS = List.of("pg_catalog", "information_schema", "freshet");
+
     private final long version;
 
     // Only a CatalogEdit changes these, before anybody else has the catalog.
@@ -50,8 +59,14 @@ public final class Catalog {
     final Replacements replacements = new Replacements(views);
     final Map<Long, IndexDef> indexes = new LinkedHashMap<>();
     final Map<CatalogEntry.Key, Property> properties = new LinkedHashMap<>();
+    final Map<Long, SchemaDef> madeSchemas = new LinkedHashMap<>();
+    private final Map<String, Long> schemasByName = new HashMap<>();
+    private final Map<Long, InlinedDef> inlined = new LinkedHashMap<>();
+    private final Map<String, InlinedDef.PlainView> plainViews = new HashMap<>();
+    private final Rights rights = new Rights(this);
     Roles roles;
     private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
+    private volatile @Nullable Map<Long, List<Property.Setting>> settings;
 
     /** In a {@link #preview}, the catalog that it was made from. */
     private @Nullable Catalog previewed;
@@ -80,6 +95,8 @@ public final class Catalog {
                     replacements.load(entry);
                 case CatalogEntry.Index(IndexDef index) -> indexes.put(index.id(), index);
                 case CatalogEntry.Role(RoleDef role) -> allRoles.add(role);
+                case CatalogEntry.Schema(SchemaDef schema) -> add(schema);
+                case CatalogEntry.Inlined(InlinedDef definition) -> add(definition);
                 case Property property -> set(property);
             }
         }
@@ -115,37 +132,144 @@ public final class Catalog {
         replacements.save(all::add);
         indexes().forEach(index -> all.add(new CatalogEntry.Index(index)));
 
-        all.addAll(properties.values());
+        madeSchemas.values().forEach(schema -> all.add(new CatalogEntry.Schema(schema)));
+        inlined().forEach(definition -> all.add(new CatalogEntry.Inlined(definition)));
+        properties.values().stream()
+                .sorted(Comparator.comparing(property -> property.key().kind()))
+                .forEach(all::add);
         return all;
     }
 
-    /** Whether there is an object with this id. That of a table or view is its relation. */
+    /** The object with this id. That of a table or view is its relation. */
+    public Optional<CatalogObject> object(long id) {
+        return CatalogObject.find(id, this);
+    }
+
     public boolean has(long object) {
         return hasRelation(object)
-                || indexes.containsKey(object)
-                || followed.values().stream().anyMatch(source -> source.id() == object);
+                || object == CatalogObject.DATABASE.id()
+                || madeSchemas.containsKey(object)
+                || object(object).isPresent();
+    }
+
+    /** Its tables, views and functions. */
+    public List<CatalogObject> objectsIn(String schema) {
+        return Stream.of(
+                        tablesOf(schema).stream().map(this::relationOf),
+                        views().stream().map(ViewDef::relation),
+                        inlined.keySet().stream())
+                .flatMap(ids -> ids.flatMap(id -> object(id).stream()))
+                .filter(object -> schema.equals(object.schema()))
+                .toList();
+    }
+
+    /** Those of a table or view. Other objects have none. */
+    public List<ColumnDef> columnsOf(long relation) {
+        return viewOfRelation(relation)
+                .map(ViewDef::columns)
+                .or(() -> tableOfRelation(relation).map(TableDef::visibleColumns))
+                .or(() -> inlined(relation).map(InlinedDef::columns))
+                .orElse(List.of());
+    }
+
+    public Rights rights() {
+        return rights;
+    }
+
+    public <T extends Property> Stream<T> properties(Class<T> kind) {
+        return properties.values().stream().filter(kind::isInstance).map(kind::cast);
+    }
+
+    /** Those of the database, and then the role's own. */
+    public List<Property.Setting> settingsOf(long role) {
+        Map<Long, List<Property.Setting>> known = settings;
+        if (known == null) {
+            known = properties(Property.Setting.class).collect(Collectors.groupingBy(Property::object));
+            settings = known;
+        }
+        return Stream.concat(
+                        known.getOrDefault(CatalogObject.DATABASE.id(), List.of()).stream(),
+                        known.getOrDefault(role, List.of()).stream())
+                .toList();
+    }
+
+    public @Nullable Property property(CatalogEntry.Kind kind, long object, String part) {
+        return properties.get(new CatalogEntry.Key(kind, object, part));
+    }
+
+    /** The last version in which a name came to stand for other rows. Each moment names it, and is not shown under the names of an earlier one. */
+    public long namesVersion() {
+        return property(CatalogEntry.Kind.NAMES_VERSION, 0, "") instanceof Property.NamesVersion known
+                ? known.version()
+                : 0;
+    }
+
+    /** The plain views and functions. */
+    public Collection<InlinedDef> inlined() {
+        return Collections.unmodifiableCollection(inlined.values());
+    }
+
+    public Optional<InlinedDef> inlined(long id) {
+        return Optional.ofNullable(inlined.get(id));
+    }
+
+    /** By the name that {@link QualifiedName#toString} gives. */
+    public Optional<InlinedDef.PlainView> plainView(String name) {
+        return Optional.ofNullable(plainViews.get(name));
+    }
+
+    public List<InlinedDef.Function> functions(QualifiedName name) {
+        return inlined().stream()
+                .flatMap(each -> each instanceof InlinedDef.Function function
+                                && function.name().equals(name)
+                        ? Stream.of(function)
+                        : Stream.empty())
+                .toList();
+    }
+
+    /** The names of all but the {@link #SYSTEM_SCHEMAS}. */
+    public List<String> schemas() {
+        return Stream.of(
+                        Stream.of(PUBLIC),
+                        sources.stream(),
+                        madeSchemas.values().stream().map(SchemaDef::name))
+                .flatMap(names -> names)
+                .toList();
+    }
+
+    /** Whether CREATE SCHEMA made the schema with this id. */
+    public boolean isMade(long schema) {
+        return madeSchemas.containsKey(schema);
     }
 
     /** See {@link Property.Version}. */
     public long versionOf(long object) {
-        return properties.get(new CatalogEntry.Key(CatalogEntry.Kind.VERSION, object)) instanceof Property.Version known
-                ? known.number()
-                : 0;
+        return property(CatalogEntry.Kind.VERSION, object, "") instanceof Property.Version known ? known.number() : 0;
     }
 
     /** The id of the table, view or index that has this name. */
     public Optional<Long> relationNamed(QualifiedName name) {
-        return name.schema().equals(PUBLIC)
-                ? view(name.name())
-                        .map(ViewDef::relation)
-                        .or(() -> index(name.name()).map(IndexDef::id))
-                : table(name.schema(), name.name()).map(this::relationOf);
+        return table(name.schema(), name.name())
+                .map(this::relationOf)
+                .or(() -> view(name.toString())
+                        .filter(view -> view.qualifiedName().equals(name))
+                        .map(ViewDef::relation))
+                .or(() -> plainView(name.toString())
+                        .filter(view -> view.name().equals(name))
+                        .map(InlinedDef::id))
+                .or(() -> indexes.values().stream()
+                        .filter(index -> index.name().equals(name.name())
+                                && views.ofRelation(index.relation()) != null
+                                && nameOf(index).equals(name))
+                        .findFirst()
+                        .map(IndexDef::id));
     }
 
     /** A schema's id. Those that no statement makes have negative ones. */
     public Optional<Long> schemaNamed(String name) {
         return followed(name)
                 .map(SourceDef::id)
+                .or(() -> Optional.ofNullable(schemasByName.get(name)))
                 .or(() -> name.equals(PUBLIC) || sources.contains(name)
                         ? Optional.of(Hashing.hash(name.getBytes(StandardCharsets.UTF_8)) | Long.MIN_VALUE)
                         : Optional.empty());
@@ -181,6 +305,40 @@ public final class Catalog {
     public void requireNoSource(String name) {
         if (sources.contains(name)) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "source \"" + name + "\" already exists");
+        }
+        requireNoSchema(name);
+    }
+
+    void requireNoSchema(String name) {
+        if (schemaNamed(name).isPresent() || SYSTEM_SCHEMAS.contains(name)) {
+            throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists");
+        }
+    }
+
+    /** PostgreSQL may give a table of its source any name at any time, so nothing else lives there. */
+    void requireOwnSchema(String name) {
+        if (schemaNamed(name).isEmpty()) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+        }
+        if (followed.containsKey(name)) {
+            throw SqlException.unsupported("a view or function in the schema of PostgreSQL source " + name);
+        }
+    }
+
+    /** Tables, views and indexes share their schema's names. HTTP could not tell view b of schema a from "a.b" in public, so those clash too. */
+    void requireFree(QualifiedName name) {
+        if (relationNamed(name).isPresent()
+                || view(name.toString()).isPresent()
+                || plainViews.containsKey(name.toString())) {
+            throw CatalogEdit.duplicate(name.name());
+        }
+    }
+
+    void requireFree(QualifiedName function, List<SqlType> signature) {
+        if (functions(function).stream().anyMatch(other -> other.signature().equals(signature))) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_FUNCTION,
+                    "function \"" + function.name() + "\" already exists with same argument types");
         }
     }
 
@@ -226,10 +384,13 @@ public final class Catalog {
                 .toList();
     }
 
-    public Optional<IndexDef> index(String name) {
-        return indexes.values().stream()
-                .filter(index -> index.name().equals(name))
-                .findFirst();
+    /** An index is in its view's schema. */
+    QualifiedName nameOf(IndexDef index) {
+        return new QualifiedName(
+                viewOfRelation(index.relation())
+                        .map(view -> view.qualifiedName().schema())
+                        .orElse(PUBLIC),
+                index.name());
     }
 
     public Optional<TableDef> table(long id) {
@@ -256,7 +417,8 @@ public final class Catalog {
     boolean hasRelation(long relation) {
         return tableOfRelation(relation).isPresent()
                 || sharedRelations.contains(relation)
-                || views.ofRelation(relation) != null;
+                || views.ofRelation(relation) != null
+                || inlined.containsKey(relation);
     }
 
     /** That of the last {@link CatalogChange.FollowTables} for the source, or 0. */
@@ -266,8 +428,13 @@ public final class Catalog {
 
     /** This catalog with other tables in a source, for planning its views again. They are left as they are. */
     public Catalog withTables(String source, List<TableDef> others) {
+        return withTables(source, others, Set.of());
+    }
+
+    /** The same, with the identities that {@link CatalogChange.FollowTables} has lost. */
+    public Catalog withTables(String source, List<TableDef> others, Set<Long> lost) {
         Catalog ahead = new Catalog(version, entries());
-        ahead.setTables(source, others);
+        ahead.setTables(source, others, lost);
         return ahead;
     }
 
@@ -333,11 +500,11 @@ public final class Catalog {
         return sourcesOf(plan, views::require);
     }
 
-    static List<String> sourcesOf(Plan plan, Function<String, ViewDef> views) {
+    static List<String> sourcesOf(Plan plan, Function<Plan.ViewScan, ViewDef> views) {
         SortedSet<String> read = new TreeSet<>();
         plan.find(Plan.TableScan.class).forEach(scan -> read.add(scan.table().source()));
         plan.find(Plan.ViewScan.class)
-                .forEach(scan -> read.addAll(views.apply(scan.name()).sources()));
+                .forEach(scan -> read.addAll(views.apply(scan).sources()));
         plan.mapExpressions(expression -> {
             if (Exprs.usesNow(expression)) {
                 read.add(Frontier.TIME);
@@ -345,6 +512,20 @@ public final class Catalog {
             return expression;
         });
         return List.copyOf(read);
+    }
+
+    /** The sources of a materialized view, or of those that a plain view or function reads at any depth. */
+    public SortedSet<String> storedSourcesOf(long object) {
+        SortedSet<String> read = new TreeSet<>();
+        Set<Long> visited = new HashSet<>();
+        for (Deque<Long> left = new ArrayDeque<>(List.of(object)); !left.isEmpty(); ) {
+            long next = left.remove();
+            viewOfRelation(next).ifPresent(view -> read.addAll(view.sources()));
+            inlined(next)
+                    .ifPresent(
+                            inner -> inner.query().inputs().filter(visited::add).forEach(left::add));
+        }
+        return read;
     }
 
     /** The definition of a view that counts at a moment, or the oldest that is still computed. */
@@ -442,9 +623,39 @@ public final class Catalog {
         properties.put(property.key(), property);
     }
 
-    void setTables(String source, List<TableDef> others) {
-        tablesOf(source).forEach(this::remove);
+    void setTables(String source, List<TableDef> others, Set<Long> lost) {
+        List<TableDef> before = tablesOf(source);
+        before.forEach(this::remove);
         others.forEach(this::add);
+        InlinedInputs.follow(this, source, before, lost);
+    }
+
+    void removeSchema(long id) {
+        schemasByName.values().remove(id);
+        madeSchemas.remove(id);
+    }
+
+    void removeInlined(long id) {
+        if (inlined.remove(id) instanceof InlinedDef.PlainView view) {
+            plainViews.remove(view.name().toString());
+        }
+    }
+
+    void add(SchemaDef schema) {
+        SchemaDef old = madeSchemas.put(schema.id(), schema);
+        if (old != null) {
+            schemasByName.remove(old.name());
+        }
+        schemasByName.put(schema.name(), schema.id());
+    }
+
+    void add(InlinedDef definition) {
+        if (inlined.put(definition.id(), definition) instanceof InlinedDef.PlainView old) {
+            plainViews.remove(old.name().toString());
+        }
+        if (definition instanceof InlinedDef.PlainView view) {
+            plainViews.put(view.name().toString(), view);
+        }
     }
 
     void add(TableDef table) {
@@ -456,7 +667,7 @@ public final class Catalog {
         tablesByName.put(new TableName(table.source(), table.name()), table);
     }
 
-    private Stream<ViewDef> definitions() {
+    Stream<ViewDef> definitions() {
         return Stream.concat(views().stream(), replacements.requested().stream());
     }
 

@@ -46,9 +46,19 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
      * for those to fill.
      *
      * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
+     * @param lost the identities of tables, columns and labels that can't be told from others
      */
     @Tag(7)
-    record FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views) implements Step {}
+    record FollowTables(
+            long source,
+            long revision,
+            List<TableDef> tables,
+            List<Replanned> views,
+            @Nullable List<Long> lost) implements Step {
+        public FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views) {
+            this(source, revision, tables, views, null);
+        }
+    }
 
     /** A new definition, made from the one with the id {@code predecessor}. */
     record Replanned(long predecessor, ViewDef view) {}
@@ -68,6 +78,30 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
 
     @Tag(12)
     record ChangeRole(RoleChange change) implements Step {}
+
+    @Tag(60)
+    record CreateSchema(SchemaDef schema) implements Step {}
+
+    /** It must be empty. */
+    @Tag(61)
+    record DropSchema(long id) implements Step {}
+
+    /** Makes a plain view or function, or replaces the one with its id. */
+    @Tag(62)
+    record DefineInlined(InlinedDef definition) implements Step {}
+
+    @Tag(63)
+    record DropInlined(long id) implements Step {}
+
+    /** Gives an object another name. That of a schema is in no schema. */
+    @Tag(64)
+    record Rename(long object, @Nullable String schema, String name) implements Step {}
+
+    @Tag(65)
+    record SetProperty(Property property) implements Step {}
+
+    @Tag(66)
+    record UnsetProperty(CatalogEntry.Key key) implements Step {}
 
     /** The steps of replacing views, in their order. See {@link Replacements}. */
     sealed interface Replacing extends Step {}

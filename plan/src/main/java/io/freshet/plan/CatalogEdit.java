@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -20,10 +21,17 @@ final class CatalogEdit {
     private final Catalog next;
     private final List<RoleChange> roleChanges = new ArrayList<>();
 
+    private final FormerNames formerNames;
+
+    /** The objects that clients have dropped or redefined. */
+    private final Set<Long> changed = new HashSet<>();
+
     private boolean knowsDependents;
+    private boolean hasPremises;
 
     CatalogEdit(Catalog next) {
         this.next = next;
+        this.formerNames = new FormerNames(next);
     }
 
     void make(List<CatalogChange> changes) {
@@ -33,6 +41,7 @@ final class CatalogEdit {
                 case Premise premise -> {
                     settleRoles();
                     premise.require(next);
+                    hasPremises = true;
                 }
                 case CatalogChange.CreateSource(SourceDef source) -> create(source);
                 case CatalogChange.AlterSource(SourceDef source) ->
@@ -52,6 +61,16 @@ final class CatalogEdit {
                 case CatalogChange.Replacing step -> replace(step);
                 case CatalogChange.CreateIndex(IndexDef index) -> create(index);
                 case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
+                case CatalogChange.CreateSchema(SchemaDef schema) -> {
+                    next.requireNoSchema(schema.name());
+                    next.add(schema);
+                }
+                case CatalogChange.DropSchema(long id) -> next.object(id).ifPresent(this::dropSchema);
+                case CatalogChange.DefineInlined(InlinedDef definition) -> define(definition);
+                case CatalogChange.DropInlined(long id) -> next.inlined(id).ifPresent(this::drop);
+                case CatalogChange.Rename rename -> new Renaming(next).make(rename);
+                case CatalogChange.SetProperty(Property property) -> next.set(property);
+                case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
                 case CatalogChange.ChangeRole(RoleChange role) -> {
                     roleChanges.add(role);
                     if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
@@ -63,12 +82,31 @@ final class CatalogEdit {
         next.replacements.settle(next.version());
         next.indexes.values().removeIf(index -> !isIndexable(index));
         settleRoles();
-        next.properties.values().removeIf(property -> !next.has(property.object()));
+        next.properties.values().removeIf(property -> !property.belongsIn(next));
+        if (!changed.isEmpty()) {
+            new InlinedInputs(next, this::dependedOn).check(changed);
+        }
+        next.properties(Property.Owner.class)
+                .filter(owner -> next.roles.find(owner.role()).isEmpty())
+                .findFirst()
+                .ifPresent(owner -> {
+                    throw new SqlError(
+                                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                                    "a role cannot be dropped while it owns "
+                                            + next.object(owner.object()).orElseThrow(),
+                                    "Use REASSIGN OWNED or DROP OWNED first.")
+                            .toException();
+                });
     }
 
     /** Copying the roles is dear, so their changes wait until something reads them. */
     private void settleRoles() {
-        next.roles = next.roles.apply(roleChanges, next::has);
+        next.roles = next.roles.apply(
+                roleChanges,
+                object -> next.hasRelation(object)
+                        || next.object(object)
+                                .filter(found -> found.kind() != ObjectKind.ROLE)
+                                .isPresent());
         roleChanges.clear();
     }
 
@@ -107,10 +145,16 @@ final class CatalogEdit {
     }
 
     /** Gives a source these tables. A name that passes to another brings the revocations that wait for it. */
-    private void setTables(SourceDef source, List<TableDef> tables) {
+    private void setTables(SourceDef source, List<TableDef> tables, Set<Long> lost) {
+        for (TableDef table : tables) {
+            if (!next.hasRelation(table.relation())) {
+                roleChanges.addAll(
+                        next.rights().defaultGrants(next.rights().ownerOf(source.id()), source.id(), table.relation()));
+            }
+        }
         Map<Revocation, Optional<Long>> holders = new HashMap<>();
         next.roles().all().forEach(role -> role.unsettled().forEach(each -> holders.put(each, holderOf(each))));
-        next.setTables(source.name(), tables);
+        next.setTables(source.name(), tables, lost);
         for (RoleDef role : next.roles().all()) {
             role.unsettled().stream()
                     .filter(each -> !holderOf(each).equals(holders.get(each)))
@@ -133,7 +177,7 @@ final class CatalogEdit {
             throw changedMeanwhile("source " + source.name());
         }
         next.followedRevisions.put(source.id(), change.revision());
-        setTables(source, change.tables());
+        setTables(source, change.tables(), new HashSet<>(Objects.requireNonNullElse(change.lost(), List.of())));
         FollowedTables tables = new FollowedTables(next);
         Set<Long> replanned = new HashSet<>();
         for (CatalogChange.Replanned each : change.views()) {
@@ -173,7 +217,7 @@ final class CatalogEdit {
         if (!next.sources.contains(table.source())) {
             throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + table.source() + "\" does not exist");
         }
-        if (next.table(table.source(), table.name()).isPresent()) {
+        if (next.relationNamed(new QualifiedName(table.source(), table.name())).isPresent()) {
             throw duplicate(table.name());
         }
         next.add(table);
@@ -195,6 +239,7 @@ final class CatalogEdit {
         }
         next.add(table.atGeneration(current.generation()));
         raiseVersion(table.id());
+        changed.add(table.id());
     }
 
     private static SqlException alteredMeanwhile(TableDef table) {
@@ -215,7 +260,9 @@ final class CatalogEdit {
         if (next.views.ofRelation(view.relation()) != null) {
             return;
         }
-        requireFree(view.name());
+        next.requireOwnSchema(view.qualifiedName().schema());
+        next.requireFree(view.qualifiedName());
+        formerNames.take(view.relation(), view.qualifiedName(), view.name().equals(view.storedName()));
         requireTables(view);
         // A view that it reads may have been replaced since it was bound.
         Plan plan = Rebinding.of(view, next.views::require);
@@ -231,7 +278,7 @@ final class CatalogEdit {
 
     private void create(IndexDef index) {
         if (!next.indexes.containsKey(index.id())) {
-            requireFree(index.name());
+            next.requireFree(next.nameOf(index));
             if (!isIndexable(index)) {
                 throw new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
@@ -259,6 +306,7 @@ final class CatalogEdit {
             case CatalogChange.ReplaceView(ViewDef view) -> {
                 requireTables(view);
                 next.replacements.request(view, next.version());
+                changed.add(view.relation());
             }
             case CatalogChange.ReplaceAllOrNone _ -> next.replacements.tie(next.version());
             case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
@@ -272,21 +320,52 @@ final class CatalogEdit {
     private void drop(TableDef table) {
         refuseIfRead(table.id(), "table " + table.qualifiedName());
         next.replacements.forgetReadersOf(table.id());
+        changed.add(next.relationOf(table));
         next.remove(table);
     }
 
     private void drop(ViewDef view) {
         refuseIfRead(view.id(), "materialized view " + view.name());
         next.replacements.dropped(view);
+        changed.add(view.relation());
+        formerNames.leave(view.qualifiedName(), view.name().equals(view.storedName()));
         next.views.remove(view.relation());
         // It may be made again in this batch.
         raiseVersion(view.relation());
     }
 
-    /** Views and indexes share their schema. */
-    private void requireFree(String name) {
-        if (next.views.named(name) != null || next.index(name).isPresent()) {
-            throw duplicate(name);
+    private void drop(InlinedDef definition) {
+        if (definition instanceof InlinedDef.PlainView) {
+            formerNames.leave(definition.name(), false);
+        }
+        next.removeInlined(definition.id());
+        changed.add(definition.id());
+    }
+
+    private void dropSchema(CatalogObject schema) {
+        List<CatalogObject> members = next.objectsIn(schema.name());
+        if (!members.isEmpty()) {
+            throw dependedOn(schema.toString(), members.getFirst().toString());
+        }
+        next.removeSchema(schema.id());
+    }
+
+    private void define(InlinedDef definition) {
+        InlinedDef present = next.inlined(definition.id()).orElse(null);
+        if (present != null) {
+            raiseVersion(present.id());
+            formerNames.divide(present.id());
+        } else if (definition instanceof InlinedDef.Function function) {
+            next.requireFree(function.name(), function.signature());
+        } else {
+            next.requireFree(definition.name());
+            formerNames.take(definition.id(), definition.name(), false);
+        }
+        next.requireOwnSchema(definition.name().schema());
+        next.add(present == null ? definition : definition.with(present.name(), definition.query()));
+        // A backup has no premises. It may have a view that a replacement which was given up has left without a column.
+        if (present != null || hasPremises) {
+            changed.add(definition.id());
         }
     }
 
@@ -332,13 +411,21 @@ final class CatalogEdit {
         }
     }
 
+    private SqlException dependedOn(String what, String dependent) {
+        return knowsDependents
+                ? changedMeanwhile(dependent)
+                : new SqlException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop " + what + " because " + dependent + " depends on it");
+    }
+
     static SqlException dependedOn(String what, ViewDef dependent) {
         return new SqlException(
                 SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                 "cannot drop " + what + " because materialized view " + dependent.name() + " depends on it");
     }
 
-    private static SqlException duplicate(String name) {
+    static SqlException duplicate(String name) {
         return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
 

@@ -14,7 +14,9 @@ public sealed interface CatalogEntry
                 CatalogEntry.Closing,
                 CatalogEntry.Ending,
                 CatalogEntry.Index,
-                CatalogEntry.Role {
+                CatalogEntry.Role,
+                CatalogEntry.Schema,
+                CatalogEntry.Inlined {
     /** The entries of one kind have an order, which is kept. */
     enum Kind {
         @Tag(1)
@@ -40,7 +42,25 @@ public sealed interface CatalogEntry
         @Tag(11)
         ROLE,
         @Tag(12)
-        VERSION
+        VERSION,
+        @Tag(13)
+        SCHEMA,
+        @Tag(14)
+        INLINED,
+        @Tag(15)
+        OWNER,
+        @Tag(16)
+        COMMENT,
+        @Tag(17)
+        SETTING,
+        @Tag(18)
+        DEFAULT_GRANT,
+        @Tag(19)
+        NAMING,
+        @Tag(20)
+        NAMES_VERSION,
+        @Tag(21)
+        FORMER_NAMES
     }
 
     /** What tells an entry from all others. An object that has several of one kind gives each a {@code part}. */
@@ -124,6 +144,22 @@ public sealed interface CatalogEntry
         @Override
         public Key key() {
             return new Key(Kind.ROLE, role.id());
+        }
+    }
+
+    @Tag(10)
+    record Schema(SchemaDef schema) implements CatalogEntry {
+        @Override
+        public Key key() {
+            return new Key(Kind.SCHEMA, schema.id());
+        }
+    }
+
+    @Tag(11)
+    record Inlined(InlinedDef definition) implements CatalogEntry {
+        @Override
+        public Key key() {
+            return new Key(Kind.INLINED, definition.id());
         }
     }
 }

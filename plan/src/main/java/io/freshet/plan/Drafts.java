@@ -13,8 +13,8 @@ final class Drafts {
     private final long version;
     private final ViewNames drafts = new ViewNames(List.of());
 
-    /** The definitions that have yet to get a draft, by name. */
-    private final Map<String, ViewDef> waiting = new LinkedHashMap<>();
+    /** The definitions that have yet to get a draft, by relation. */
+    private final Map<Long, ViewDef> waiting = new LinkedHashMap<>();
 
     private Drafts(ViewNames named, ViewNames earlier, long version) {
         this.named = named;
@@ -37,7 +37,7 @@ final class Drafts {
         for (ViewDef view : named.all()) {
             ViewDef request = requested.ofRelation(view.relation());
             if (request != null || readsWaiting(view)) {
-                waiting.put(view.name(), request == null ? view : request);
+                waiting.put(view.relation(), request == null ? view : request);
             }
         }
         while (!waiting.isEmpty()) {
@@ -46,14 +46,15 @@ final class Drafts {
                     .findFirst()
                     .orElseThrow(this::cycle);
             drafts.put(draftOf(next));
-            waiting.remove(next.name());
+            waiting.remove(next.relation());
         }
         return drafts;
     }
 
     private boolean readsWaiting(ViewDef view) {
         return !waiting.isEmpty()
-                && view.plan().find(Plan.ViewScan.class).stream().anyMatch(scan -> waiting.containsKey(scan.name()));
+                && view.plan().find(Plan.ViewScan.class).stream()
+                        .anyMatch(scan -> waiting.containsKey(scan.relation()));
     }
 
     private ViewDef draftOf(ViewDef wanted) {
@@ -65,6 +66,7 @@ final class Drafts {
                 && kept.plan().equals(plan)
                 && kept.columns().equals(base.columns())
                 && kept.sql().equals(base.sql())
+                && kept.words().equals(base.words())
                 && (base.hasLaxRules() || labelIds(kept).equals(labelIds(base)))) {
             return kept;
         }
@@ -78,14 +80,14 @@ final class Drafts {
                 .toList());
     }
 
-    private ViewDef resolve(String name) {
-        ViewDef draft = drafts.named(name);
-        return draft == null ? named.require(name) : draft;
+    private ViewDef resolve(Plan.ViewScan scan) {
+        ViewDef draft = drafts.ofRelation(scan.relation());
+        return draft == null ? named.require(scan) : draft;
     }
 
     private SqlException cycle() {
         return new SqlException(
                 SqlState.INVALID_OBJECT_DEFINITION,
-                "materialized view " + waiting.keySet().iterator().next() + " would depend on itself");
+                "materialized view " + waiting.values().iterator().next().name() + " would depend on itself");
     }
 }

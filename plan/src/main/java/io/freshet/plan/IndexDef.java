@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.expr.function.Identifiers;
 import java.util.List;
 
 /**
@@ -9,7 +10,13 @@ import java.util.List;
  */
 public record IndexDef(long id, String name, long relation, List<Key> keys) {
     /** One column of the index, and its order. */
-    public record Key(String column, boolean descending, boolean nullsFirst) {}
+    public record Key(String column, boolean descending, boolean nullsFirst) {
+        public String toSql() {
+            return Identifiers.quote(column)
+                    + (descending ? " DESC" : "")
+                    + (nullsFirst == descending ? "" : nullsFirst ? " NULLS FIRST" : " NULLS LAST");
+        }
+    }
 
     /** Its order of the rows of a view that it {@link #fits}. */
     public List<SortKey> order(ViewDef view) {

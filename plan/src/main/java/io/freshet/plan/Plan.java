@@ -146,6 +146,20 @@ public sealed interface Plan {
     /** A view, with the columns that it had when the plan was made. */
     @Tag(2)
     record ViewScan(long viewId, long relation, String name, List<ColumnDef> columns) implements Plan {
+        /** The name is only for messages. It may have changed, and the plan is still the same. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof ViewScan scan
+                    && viewId == scan.viewId
+                    && relation == scan.relation
+                    && columns.equals(scan.columns);
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(viewId);
+        }
+
         @Override
         public List<SqlType> types() {
             return ColumnDef.types(columns);

@@ -1,6 +1,7 @@
 package io.freshet.plan;
 
 import io.freshet.core.codec.Tag;
+import io.freshet.plan.access.Need;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,27 @@ public sealed interface Premise extends CatalogChange
                 Premise.AtVersion,
                 Premise.HasDefinition,
                 Premise.KnowsDependents,
+                Premise.Allowed,
+                Premise.Owns,
                 EarlierCatalog.Guard {
     boolean holdsIn(Catalog catalog);
 
     /** What has changed if it doesn't hold. */
     String subject();
+
+    /** The relation or function that the statement found, if this is about one. */
+    default Optional<Long> found() {
+        return switch (this) {
+            case NameMeans name -> Optional.ofNullable(name.object);
+            case AtVersion version -> Optional.of(version.object);
+            default -> Optional.empty();
+        };
+    }
+
+    /** Where that came to stand for other rows than its name had before, if it has. */
+    default Optional<Property.Naming> namingIn(Catalog catalog) {
+        return found().map(object -> (Property.Naming) catalog.property(CatalogEntry.Kind.NAMING, object, ""));
+    }
 
     /** Fails with 40001 unless it holds. */
     default void require(Catalog catalog) {
@@ -90,7 +107,7 @@ public sealed interface Premise extends CatalogChange
 
         @Override
         public boolean holdsIn(Catalog catalog) {
-            return catalog.views.withId(id) != null;
+            return catalog.view(name).filter(view -> view.id() == id).isPresent();
         }
 
         @Override
@@ -110,6 +127,32 @@ public sealed interface Premise extends CatalogChange
         @Override
         public String subject() {
             return "what depends on it";
+        }
+    }
+
+    @Tag(55)
+    record Allowed(long role, Need need) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.rights().allows(role, need.privilege(), need.object());
+        }
+
+        @Override
+        public String subject() {
+            return "the role's privileges";
+        }
+    }
+
+    @Tag(56)
+    record Owns(long role, long object) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.rights().owns(role, object);
+        }
+
+        @Override
+        public String subject() {
+            return "what the role owns";
         }
     }
 }

@@ -1,10 +1,25 @@
 package io.freshet.plan;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.codec.Tag;
+import io.freshet.plan.access.Privilege;
+import org.jspecify.annotations.Nullable;
 
 /** Something that the catalog knows of an object of any kind. It ends with that object. */
 public sealed interface Property extends CatalogEntry {
     long object();
+
+    /** Whether a statement said so. The others are the catalog's own notes, which a new history starts without. */
+    default boolean isDeclared() {
+        return this instanceof Owner
+                || this instanceof Comment
+                || this instanceof Setting
+                || this instanceof DefaultGrant;
+    }
+
+    default boolean belongsIn(Catalog catalog) {
+        return catalog.has(object());
+    }
 
     /** How often clients have changed its definition. A view that is only planned again keeps its version. */
     @Tag(20)
@@ -12,6 +27,102 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.VERSION, object);
+        }
+    }
+
+    /** Without one, an object belongs to the first user. */
+    @Tag(21)
+    record Owner(long object, long role) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.OWNER, object);
+        }
+    }
+
+    /** On a column, or if that is empty on the object itself. */
+    @Tag(22)
+    record Comment(long object, String column, String text) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.COMMENT, object, column);
+        }
+
+        @Override
+        public boolean belongsIn(Catalog catalog) {
+            return catalog.has(object)
+                    && (column.isEmpty()
+                            || catalog.tableOfRelation(object).stream()
+                                    .allMatch(table -> ColumnDef.indexOf(table.columns(), column) >= 0));
+        }
+    }
+
+    /** What the sessions of a role, or of the database, start with. */
+    @Tag(23)
+    record Setting(long object, String name, String value) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.SETTING, object, name);
+        }
+    }
+
+    /**
+     * A privilege on each table and view that a role goes on to make.
+     *
+     * @param scope the schema that they are made in, or the database for any
+     */
+    @Tag(24)
+    record DefaultGrant(long object, long scope, long grantee, Privilege privilege) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.DEFAULT_GRANT, object, scope + " " + grantee + " " + privilege);
+        }
+
+        @Override
+        public boolean belongsIn(Catalog catalog) {
+            return catalog.has(object) && catalog.has(scope) && catalog.has(grantee);
+        }
+    }
+
+    /**
+     * Where in the log of moments a view took a name that another has had, or an inlined query was replaced. The log fills it in.
+     *
+     * @param heads no client has a later frontier of what the name meant before
+     * @param floor the latest moment of its materialized views then. It shows no earlier one, so its name's frontier doesn't go back.
+     */
+    @Tag(25)
+    record Naming(
+            long object, @Nullable Frontier heads, @Nullable Frontier floor) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.NAMING, object);
+        }
+    }
+
+    /** See {@link Catalog#namesVersion}. */
+    @Tag(26)
+    record NamesVersion(long version) implements Property {
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.NAMES_VERSION, 0);
+        }
+    }
+
+    /** 64 of the bits that stand for the names which views have had. */
+    @Tag(27)
+    record FormerNames(int word, long bits) implements Property {
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.FORMER_NAMES, word);
         }
     }
 }

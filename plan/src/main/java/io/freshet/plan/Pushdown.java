@@ -36,7 +36,14 @@ public final class Pushdown {
             when !aggregate.keys().isEmpty() ->
                 aggregate.mapInputs(input -> push(input, below(conditions, aggregate.keys())));
             case Plan.Join join -> push(join, conditions);
-            case Plan.TopK top when top.isFence() -> top.mapInputs(input -> push(input, conditions));
+            // Whether even a constant fails would tell of the rows that a fence hides.
+            case Plan.TopK top
+            when top.isFence() ->
+                top.mapInputs(input -> push(
+                        input,
+                        conditions.stream()
+                                .filter(condition -> !Exprs.canFail(condition))
+                                .toList()));
             default -> node.mapInputs(Pushdown::apply);
         };
     }

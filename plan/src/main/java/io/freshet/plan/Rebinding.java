@@ -15,21 +15,21 @@ import java.util.function.Function;
 /** Points a view's plan at other definitions of the views that it reads. Their columns are matched by name. */
 final class Rebinding {
     private final ViewDef reader;
-    private final Function<String, ViewDef> definitions;
+    private final Function<Plan.ViewScan, ViewDef> definitions;
 
-    private Rebinding(ViewDef reader, Function<String, ViewDef> definitions) {
+    private Rebinding(ViewDef reader, Function<Plan.ViewScan, ViewDef> definitions) {
         this.reader = reader;
         this.definitions = definitions;
     }
 
     /**
-     * The reader's plan, over the definitions that these names stand for.
+     * The reader's plan, over the definitions that its views have here.
      *
      * @throws SqlException if a column that it uses is gone, or has another type, or if a row that it uses whole has other columns
      */
-    static Plan of(ViewDef reader, Function<String, ViewDef> definitions) {
+    static Plan of(ViewDef reader, Function<Plan.ViewScan, ViewDef> definitions) {
         boolean current = reader.plan().find(Plan.ViewScan.class).stream()
-                .allMatch(scan -> definitions.apply(scan.name()).id() == scan.viewId());
+                .allMatch(scan -> definitions.apply(scan).id() == scan.viewId());
         return current
                 ? reader.plan()
                 : new Rebinding(reader, definitions).rewrite(reader.plan(), ColumnUse.ofScans(reader.guardedPlan()));
@@ -39,10 +39,7 @@ final class Rebinding {
         if (!(node instanceof Plan.ViewScan scan)) {
             return node.mapInputs(input -> rewrite(input, used));
         }
-        ViewDef view = definitions.apply(scan.name());
-        if (view.relation() != scan.relation()) {
-            throw CatalogEdit.missing(scan.name());
-        }
+        ViewDef view = definitions.apply(scan);
         if (view.columns().equals(scan.columns())) {
             return view.scan();
         }

@@ -2,8 +2,10 @@ package io.freshet.plan;
 
 import io.freshet.core.Hashing;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a name in a view's query meant when the query was written. With these the query can be bound again after its
  * tables and columns have been renamed, retyped or added to, and still mean the same.
  *
+ * @param schema a table's source. For a view it is {@code public}, and the name has any other.
  * @param columns those that the query could see, in the order of {@code *}
  * @param sqlName the {@link Upstream#sqlName} of a followed table that had this name, if it is known
  * @param lost true once it can't be told which table or columns it means, or else null
@@ -66,14 +69,67 @@ public record Reference(
         return new Reference(schema, name, relation, columns, sqlName, null);
     }
 
+    public boolean isOfView() {
+        return schema.equals(Catalog.PUBLIC);
+    }
+
+    public boolean isCalled(QualifiedName other) {
+        return isOfView() ? name.equals(other.toString()) : schema.equals(other.schema()) && name.equals(other.name());
+    }
+
+    /** The table that it meant or, if that is gone, whichever has the name. */
+    public Optional<TableDef> tableIn(Catalog catalog) {
+        return catalog.tableOfRelation(relation).or(() -> catalog.table(schema, name));
+    }
+
+    /** Which of the table's visible columns one of the query's is, or -1. */
+    public int fieldOf(Column column, TableDef table, Catalog catalog) {
+        boolean same = catalog.relationOf(table) == relation;
+        List<Long> ids = table.visiblePlaces().stream().map(table::columnId).toList();
+        int field = same ? ids.indexOf(column.id()) : -1;
+        if (field >= 0) {
+            return field;
+        }
+        int namesake = ColumnDef.indexOf(table.visibleColumns(), column.name());
+        boolean taken = same && namesake >= 0 && columns.stream().anyMatch(other -> other.id() == ids.get(namesake));
+        return taken ? -1 : namesake;
+    }
+
     /** Now that it has been found to mean this table. */
-    public Reference to(TableDef table, long identity, List<Column> found) {
+    public Reference foundIn(TableDef table, Catalog catalog) {
+        List<Column> found = new ArrayList<>();
+        for (Column column : columns) {
+            int field = fieldOf(column, table, catalog);
+            found.add(
+                    field < 0
+                            ? column
+                            : new Column(
+                                    column.name(),
+                                    table.columnId(table.visiblePlaces().get(field)),
+                                    typeAsKnown(
+                                            column.type(),
+                                            table.visibleColumns().get(field).type()),
+                                    column.needed()));
+        }
         return new Reference(
-                schema, name, identity, found, table.name().equals(name) ? table.sqlName() : sqlName, lost);
+                schema,
+                name,
+                catalog.relationOf(table),
+                found,
+                table.name().equals(name) ? table.sqlName() : sqlName,
+                lost);
+    }
+
+    /** The query's labels are those of the first version that it saw of the column's present enum. */
+    private static SqlType typeAsKnown(SqlType written, SqlType now) {
+        return written.scalar().detail() instanceof TypeDetail.Enumeration known
+                        && known.isVersionOf(now.scalar().detail())
+                ? written
+                : now;
     }
 
     /** Those of a plan that is as the binder made it. */
-    static List<Reference> of(Plan plan) {
+    public static List<Reference> of(Plan plan) {
         List<Reference> references = new ArrayList<>();
         ColumnUse.ofScans(plan).forEach((leaf, needed) -> {
             if (leaf instanceof Plan.TableScan(TableDef table)) {

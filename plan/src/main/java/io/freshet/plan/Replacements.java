@@ -196,9 +196,10 @@ public final class Replacements {
         }
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
         overtake(view, "replaced again");
-        requests.add(new Request(view, batch, false));
+        requests.add(newRequest(view, batch));
         if (Objects.equals(view.dialect(), current.dialect())
                 && view.sql().equals(current.sql())
+                && view.words().editions().equals(current.words().editions())
                 && view.plan().equals(current.plan())
                 && view.columns().equals(current.columns())) {
             end(request -> request.view.id() == view.id(), null);
@@ -213,7 +214,7 @@ public final class Replacements {
         for (List<ViewDef> members : switches()) {
             if (members.stream()
                     .anyMatch(draft -> draft.sources().contains(source)
-                            || named.require(draft.name()).sources().contains(source))) {
+                            || named.require(draft.scan()).sources().contains(source))) {
                 SqlException conflict = CatalogEdit.changedMeanwhile("source " + source);
                 if (members.stream().anyMatch(this::isClosing)) {
                     throw conflict;
@@ -221,7 +222,7 @@ public final class Replacements {
                 abandon(members.getFirst().id(), conflict.error());
             }
         }
-        views.forEach(view -> requests.add(new Request(view, batch, false)));
+        views.forEach(view -> requests.add(newRequest(view, batch)));
         drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
         switches().stream()
                 .filter(members -> members.stream()
@@ -229,6 +230,19 @@ public final class Replacements {
                                 .filter(own -> own.batch == batch)
                                 .isPresent()))
                 .forEach(members -> members.forEach(draft -> closing.add(draft.id())));
+    }
+
+    /** The view may have been renamed since it was planned. */
+    private Request newRequest(ViewDef view, long batch) {
+        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false);
+    }
+
+    void rename(long relation, QualifiedName name) {
+        requests.replaceAll(request -> request.view.relation() == relation
+                ? new Request(request.view.renamed(name), request.batch, request.tied)
+                : request);
+        drafts.rename(relation, name);
+        retired.rename(relation, name);
     }
 
     void tie(long batch) {
@@ -277,7 +291,7 @@ public final class Replacements {
         for (ViewDef draft : List.copyOf(drafts())) {
             Frontier frontier = change.frontiers().get(draft.id());
             if (frontier != null && closing.remove(draft.id())) {
-                ViewDef old = named.require(draft.name());
+                ViewDef old = named.require(draft.scan());
                 replaced.add(old.id());
                 if (!draft.isWrittenAs(old)) {
                     onRewritten.accept(old.relation());

@@ -49,6 +49,10 @@ final class RetiredViews {
         }
     }
 
+    void rename(long relation, QualifiedName name) {
+        byId.replaceAll((_, view) -> view.relation() == relation ? view.renamed(name) : view);
+    }
+
     void forgetRelation(long relation) {
         links().ofRelation().getOrDefault(relation, List.of()).forEach(this::forgetWithReaders);
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One definition of a materialized view.
  *
  * @param id a random 63-bit number: the view's incarnation, which workers compute and stores keep
+ * @param storedName the name that it was made under. Stores know it by that for good, so that renaming it moves no rows.
  * @param sql the text of its query
  * @param sources the sources that it reads, directly or through other views, in alphabetical order; empty for a view
  *     of constants
@@ -32,10 +33,12 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone that of the session that made it; null for UTC
  * @param dialect the {@link #DIALECT} of the build that planned it, or an outdated view that it reads; null for release 0.1.0
  * @param writtenAt the time that {@code 'now'} in its query stands for; null if that moves, as it did before dialect 3
+ * @param called its name now; null if that is the stored one, in {@code public}
+ * @param wording null before format 5
  */
 public record ViewDef(
         long id,
-        String name,
+        String storedName,
         String sql,
         List<ColumnDef> columns,
         Plan plan,
@@ -46,7 +49,9 @@ public record ViewDef(
         @Nullable String failure,
         @Nullable String timeZone,
         @Nullable String dialect,
-        @Nullable Long writtenAt) {
+        @Nullable Long writtenAt,
+        @Nullable QualifiedName called,
+        @Nullable Wording wording) {
     /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
     public static final String DIALECT = "4 " + TimeZones.rulesVersion();
 
@@ -77,6 +82,39 @@ public record ViewDef(
     public ViewDef {
         columns = List.copyOf(columns);
         sources = List.copyOf(sources);
+    }
+
+    /** A definition with no more than format 4 kept. */
+    public ViewDef(
+            long id,
+            String name,
+            String sql,
+            List<ColumnDef> columns,
+            Plan plan,
+            List<String> sources,
+            long relation,
+            @Nullable Switch since,
+            @Nullable List<Reference> references,
+            @Nullable String failure,
+            @Nullable String timeZone,
+            @Nullable String dialect,
+            @Nullable Long writtenAt) {
+        this(
+                id,
+                name,
+                sql,
+                columns,
+                plan,
+                sources,
+                relation,
+                since,
+                references,
+                failure,
+                timeZone,
+                dialect,
+                writtenAt,
+                null,
+                null);
     }
 
     /** A definition as a statement gives it. */
@@ -114,12 +152,49 @@ public record ViewDef(
         this(id, name, sql, columns, plan, sources, id, null);
     }
 
+    public QualifiedName qualifiedName() {
+        return called == null ? new QualifiedName(Catalog.PUBLIC, storedName) : called;
+    }
+
+    /** With its schema, unless that is {@code public}. */
+    public String name() {
+        return called == null ? storedName : called.toString();
+    }
+
+    public Wording words() {
+        return wording == null ? Wording.NONE : wording;
+    }
+
+    /** This definition, as one of the view with this relation and these names. */
+    public ViewDef of(long otherRelation, String stored, QualifiedName name) {
+        return new ViewDef(
+                id,
+                stored,
+                sql,
+                columns,
+                plan,
+                sources,
+                otherRelation,
+                since,
+                references,
+                failure,
+                timeZone,
+                dialect,
+                writtenAt,
+                name.equals(new QualifiedName(Catalog.PUBLIC, stored)) ? null : name,
+                wording);
+    }
+
+    ViewDef renamed(QualifiedName name) {
+        return of(relation, storedName, name);
+    }
+
     public List<SqlType> types() {
         return ColumnDef.types(columns);
     }
 
     public Plan.ViewScan scan() {
-        return new Plan.ViewScan(id, relation, name, columns);
+        return new Plan.ViewScan(id, relation, name(), columns);
     }
 
     /** The last moment that belongs to an earlier definition, or 0. */
@@ -183,15 +258,28 @@ public record ViewDef(
 
     public ViewDef withMeanings(List<Reference> meanings) {
         return new ViewDef(
-                id, name, sql, columns, plan, sources, relation, since, meanings, failure, timeZone, dialect,
-                writtenAt);
+                id,
+                storedName,
+                sql,
+                columns,
+                plan,
+                sources,
+                relation,
+                since,
+                meanings,
+                failure,
+                timeZone,
+                dialect,
+                writtenAt,
+                called,
+                wording);
     }
 
     /** This view, with the id, columns and plan that binding its query again has given. */
     public ViewDef replanned(ViewDef bound, List<Reference> meanings) {
         return new ViewDef(
                 bound.id,
-                name,
+                storedName,
                 sql,
                 bound.columns,
                 bound.plan,
@@ -201,7 +289,10 @@ public record ViewDef(
                 meanings,
                 null,
                 timeZone,
-                writtenAt);
+                DIALECT,
+                writtenAt,
+                called,
+                bound.wording);
     }
 
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
@@ -217,7 +308,7 @@ public record ViewDef(
      * sources, so that no change of one plans it again.
      */
     public ViewDef standIn() {
-        String reason = "materialized view " + name + " reads a new definition that has not taken over";
+        String reason = "materialized view " + name() + " reads a new definition that has not taken over";
         return failing(id, reason, ". If that was given up, mend it with CREATE OR REPLACE", List.of());
     }
 
@@ -227,13 +318,27 @@ public record ViewDef(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));
         return new ViewDef(
-                newId, name, sql, columns, raising, awaited, relation, null, meanings(), reason, timeZone, writtenAt);
+                newId,
+                storedName,
+                sql,
+                columns,
+                raising,
+                awaited,
+                relation,
+                null,
+                meanings(),
+                reason,
+                timeZone,
+                DIALECT,
+                writtenAt,
+                called,
+                wording);
     }
 
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
         return new ViewDef(
                 newId,
-                name,
+                storedName,
                 sql,
                 columns,
                 newPlan,
@@ -244,18 +349,20 @@ public record ViewDef(
                 failure,
                 timeZone,
                 dialect,
-                writtenAt);
+                writtenAt,
+                called,
+                wording);
     }
 
     /** Workers compute a view from the plans of those that it reads, so it is outdated if one of them is. */
-    ViewDef reading(Function<String, ViewDef> definitions) {
+    ViewDef reading(Function<Plan.ViewScan, ViewDef> definitions) {
         return plan.find(Plan.ViewScan.class).stream()
-                .map(scan -> definitions.apply(scan.name()))
+                .map(definitions)
                 .filter(input -> isOfThisDialect() && !input.isOfThisDialect())
                 .findFirst()
                 .map(input -> new ViewDef(
                         id,
-                        name,
+                        storedName,
                         sql,
                         columns,
                         plan,
@@ -266,7 +373,9 @@ public record ViewDef(
                         failure,
                         timeZone,
                         input.dialect,
-                        writtenAt))
+                        writtenAt,
+                        called,
+                        wording))
                 .orElse(this);
     }
 
@@ -291,7 +400,7 @@ public record ViewDef(
     ViewDef withSwitch(@Nullable Switch point) {
         return new ViewDef(
                 id,
-                name,
+                storedName,
                 sql,
                 columns,
                 plan,
@@ -302,6 +411,8 @@ public record ViewDef(
                 failure,
                 timeZone,
                 dialect,
-                writtenAt);
+                writtenAt,
+                called,
+                wording);
     }
 }

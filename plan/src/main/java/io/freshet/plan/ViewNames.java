@@ -39,12 +39,22 @@ final class ViewNames {
         return byName.get(name);
     }
 
-    ViewDef require(String name) {
-        ViewDef view = named(name);
+    /** The definition that a scan's view has here. */
+    ViewDef require(Plan.ViewScan scan) {
+        ViewDef view = ofRelation(scan.relation());
         if (view == null) {
-            throw CatalogEdit.missing(name);
+            throw CatalogEdit.missing(scan.name());
         }
         return view;
+    }
+
+    /** It keeps its place. */
+    void rename(long relation, QualifiedName name) {
+        ViewDef old = ofRelation(relation);
+        if (old != null) {
+            byName.remove(old.name());
+            index(old.renamed(name));
+        }
     }
 
     /** The definitions that scan the table or view with this id, oldest first. Only a catalog's editor may ask. */
@@ -61,6 +71,10 @@ final class ViewNames {
     /** Adds a definition at the end, in place of any other of its relation. */
     void put(ViewDef view) {
         remove(view.relation());
+        index(view);
+    }
+
+    private void index(ViewDef view) {
         byId.put(view.id(), view);
         byRelation.put(view.relation(), view);
         byName.put(view.name(), view);

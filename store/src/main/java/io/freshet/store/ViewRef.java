@@ -9,6 +9,6 @@ import io.freshet.plan.ViewDef;
  */
 public record ViewRef(long id, String name) {
     public static ViewRef of(ViewDef view) {
-        return new ViewRef(view.id(), view.name());
+        return new ViewRef(view.id(), view.storedName());
     }
 }

@@ -12,7 +12,9 @@ import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CreationOrder;
 import io.freshet.plan.Padding;
+import io.freshet.plan.Property;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Urls;
@@ -214,12 +216,14 @@ public final class NewHistory {
                 .toList();
         followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
-        catalog.withDependencies(catalog.views())
-                .forEach(view -> changes.add(new CatalogChange.CreateView(view.afresh())));
+        changes.addAll(CreationOrder.changesFor(catalog));
         catalog.views()
                 .forEach(view ->
                         catalog.indexesOf(view).forEach(index -> changes.add(new CatalogChange.CreateIndex(index))));
         catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
+        catalog.properties(Property.class)
+                .filter(Property::isDeclared)
+                .forEach(property -> changes.add(new CatalogChange.SetProperty(property)));
         followed.forEach(source -> changes.add(new CatalogChange.AlterSource(source)));
         return changes;
     }

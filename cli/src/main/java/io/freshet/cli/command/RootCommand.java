@@ -49,6 +49,7 @@ import picocli.CommandLine.TypeConversionException;
             RoutesCommand.class,
             ScaleOutCommand.class,
             FaultCommand.class,
+            ExportCommand.class,
             BackupCommand.class,
             RestoreCommand.class
         })

@@ -30,6 +30,8 @@ public final class MomentLog {
 
     private Frontier heads = Frontier.EMPTY;
 
+    private long namesVersion;
+
     public MomentLog() {}
 
     public MomentLog(Image image) {
@@ -45,6 +47,11 @@ public final class MomentLog {
     public static boolean serves(Moment entry, Moment last) {
         return entry.frontier().hasAll(last.frontier().sources())
                 && entry.frontier().covers(last.frontier());
+    }
+
+    /** See {@link Moment#namesVersion}. */
+    public void nameFromNowOn(long version) {
+        namesVersion = version;
     }
 
     /** Adds a real moment. Its time is raised, if need be, so that time never goes back. */
@@ -64,7 +71,8 @@ public final class MomentLog {
     }
 
     private Moment add(Frontier frontier, long timeMicros, long tickMicros) {
-        Moment entry = new Moment(lastSeq() + 1, timeMicros, tickMicros, frontier);
+        Moment entry =
+                new Moment(lastSeq() + 1, timeMicros, tickMicros, frontier, namesVersion == 0 ? null : namesVersion);
         entries.add(entry);
         if (entries.size() > KEPT + KEPT / 8) {
             entries.subList(0, entries.size() - KEPT).clear();

@@ -63,6 +63,33 @@ class BackupTest {
     }
 
     @Test
+    void aNewHistoryHasEveryKindOfDefinition() throws IOException {
+        Path backup = scratch.resolve("backup");
+        Path dir = scratch.resolve("restored");
+        try (TestCluster cluster = TestCluster.start(List.of("shop"))) {
+            cluster.psql("""
+                            CREATE TABLE shop.items (id int PRIMARY KEY); INSERT INTO shop.items VALUES (4);
+                            CREATE ROLE crew; CREATE SCHEMA team AUTHORIZATION crew; GRANT USAGE ON SCHEMA team TO PUBLIC;
+                            ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO crew; ALTER DATABASE freshet SET search_path = team;
+                            CREATE FUNCTION twice(int) RETURNS int RETURN 2 * $1; CREATE MATERIALIZED VIEW low AS TABLE shop.items;
+                            CREATE VIEW middle AS SELECT twice(id) FROM low; CREATE MATERIALIZED VIEW top AS TABLE middle;
+                            ALTER TABLE top SET SCHEMA team; COMMENT ON VIEW middle IS 'doubled'""").succeeded();
+            String exported = cluster.freshet("export").succeeded();
+            cluster.freshet("backup", "--to", backup).succeeded();
+            cluster.freshet("down").succeeded();
+
+            Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir)
+                    .succeeded();
+            try {
+                assertThat(Program.freshet("export", "--dir", dir).succeeded()).isEqualTo(exported);
+                assertThat(cluster.psql("TABLE top").succeeded()).isEqualTo("8");
+            } finally {
+                Program.freshet("down", "--dir", dir).succeeded();
+            }
+        }
+    }
+
+    @Test
     void aCatalogThatSmallChangesHaveTakenPastItsLimitIsRestored() throws IOException, SQLException {
         Path backup = scratch.resolve("backup");
         Path dir = scratch.resolve("restored");

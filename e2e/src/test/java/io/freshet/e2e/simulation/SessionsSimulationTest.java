@@ -44,6 +44,16 @@ class SessionsSimulationTest {
         });
     }
 
+    @Test
+    void aNamePassesToAnotherViewAtOneMoment() {
+        ClusterSimulationTest.runAll(seeds(), seed -> {
+            Scenario scenario = new Scenario(seed);
+            Promoters promoters = new Promoters(scenario.sim, new SqlGateways(scenario));
+            strike(scenario, "(controller|gateway|store)-.*");
+            promoters.check();
+        });
+    }
+
     private static void strike(Scenario scenario, String victims) {
         Simulation sim = scenario.sim;
         scenario.loaded = false;

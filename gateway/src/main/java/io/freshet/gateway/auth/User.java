@@ -3,22 +3,72 @@ package io.freshet.gateway.auth;
 import io.freshet.connect.api.Confidential;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A client that has logged in. What it may do is looked up each time, so a REVOKE needs no new login. */
-public record User(long role, String name) {
+public record User(long role, String name, long login) {
+    /** Has no rights, and no role has this id. */
+    private static final long NOBODY = -1;
+
+    public User(long role, String name) {
+        this(role, name, role);
+    }
+
+    /** This user after SET ROLE, or with null after RESET ROLE. */
+    public User as(@Nullable String other, Catalog catalog) {
+        return other == null
+                ? this
+                : new User(catalog.roles().find(other).map(RoleDef::id).orElse(NOBODY), other, login);
+    }
+
+    /** Fails unless the user may SET this ROLE. */
+    private void checkMayActAs(String other, Catalog catalog) {
+        RoleDef found = catalog.roles()
+                .find(other)
+                .filter(each -> each.id() != Roles.PUBLIC.id())
+                .orElseThrow(() ->
+                        new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + other + "\" does not exist"));
+        if (!catalog.roles().actsAs(login, found.id())) {
+            throw denied("to set role \"" + other + "\"");
+        }
+    }
+
+    /** The settings that a session of this user starts with, if its client asks for these. */
+    public Settings settings(Map<String, String> requested, Supplier<Catalog> catalog) {
+        return new Settings(
+                requested,
+                source -> catalog.get().sources().contains(source),
+                other -> checkMayActAs(other, catalog.get()),
+                catalog.get().settingsOf(login));
+    }
+
+    /** The role whose rights count. One that was set counts only while the user is a member of it. */
+    public long roleIn(Catalog catalog) {
+        return role == login || catalog.roles().actsAs(login, role) ? role : NOBODY;
+    }
+
+    public List<String> searchPath(Catalog catalog, Settings settings) {
+        return catalog.rights().searchPath(roleIn(catalog), settings.searchPath());
+    }
+
     public boolean isSuperuser(Catalog catalog) {
-        return catalog.roles().isSuperuser(role);
+        return catalog.roles().isSuperuser(roleIn(catalog));
     }
 
     public boolean mayRead(Catalog catalog, long relation) {
-        return catalog.roles().allows(role, Privilege.SELECT, catalog.relationOf(relation));
+        return catalog.rights().mayRead(roleIn(catalog), catalog.relationOf(relation));
     }
 
     /** Whether the user may read every table and view that this view's own query names. */
@@ -30,18 +80,14 @@ public record User(long role, String name) {
 
     /** Whether the user has any privilege on a table or view. */
     public boolean mayUse(Catalog catalog, long relation) {
-        return Stream.of(Privilege.values())
-                .anyMatch(privilege -> catalog.roles().allows(role, privilege, catalog.relationOf(relation)));
+        return catalog.rights().mayUse(roleIn(catalog), catalog.relationOf(relation));
     }
 
-    /** Fails with 42501 unless the user has a privilege on a table or view. */
-    public void check(Catalog catalog, Privilege privilege, long relation) {
-        if (!catalog.roles().allows(role, privilege, catalog.relationOf(relation))) {
-            throw denied("for "
-                    + catalog.viewOfRelation(catalog.relationOf(relation))
-                            .map(view -> "materialized view " + view.name())
-                            .or(() -> catalog.table(relation).map(table -> "table " + table.name()))
-                            .orElse("a relation that has been dropped"));
+    /** Fails with 42501 unless the user has these privileges. */
+    public void check(Catalog catalog, List<Need> needs) {
+        long acting = roleIn(catalog);
+        for (Need need : needs) {
+            catalog.rights().check(acting, need);
         }
     }
 
@@ -55,7 +101,7 @@ public record User(long role, String name) {
     /** The views that the user may read. Others don't appear in the catalog for it. */
     public List<ViewDef> views(Catalog catalog) {
         return catalog.views().stream()
-                .filter(view -> mayRead(catalog, view.id()))
+                .filter(view -> catalog.rights().allows(roleIn(catalog), Privilege.SELECT, view.relation()))
                 .toList();
     }
 

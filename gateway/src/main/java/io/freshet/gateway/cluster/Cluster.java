@@ -20,6 +20,8 @@ import io.freshet.mirror.Mirror;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
+import io.freshet.plan.Premise;
+import io.freshet.plan.Property;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -28,6 +30,7 @@ import io.freshet.source.SourceReader;
 import io.freshet.source.SourceWriter;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -150,6 +153,22 @@ public final class Cluster {
     public ViewRows unlessFuture(ViewDef view, ViewRows rows) {
         controller.refuseFutureTime(view, rows.moment());
         return rows;
+    }
+
+    /** What a statement's views must reflect. One that has taken another's name must also have come as far as that had. */
+    public Frontier atLeast(List<Premise> names, Frontier wanted) {
+        Catalog catalog = catalog();
+        return catalog.namesVersion() == 0
+                ? wanted
+                : names.stream()
+                        .flatMap(name -> name.namingIn(catalog).map(Property.Naming::floor).stream())
+                        .map(Frontier::withoutTime)
+                        .reduce(wanted, Frontier::join);
+    }
+
+    /** The error that has {@link #withCurrentCatalog} bind a statement again. */
+    public static SqlException namesChanged() {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "a view was renamed or replaced as it was read");
     }
 
     public boolean isOverConnectionLimit() {

@@ -22,6 +22,7 @@ final class Events implements UpdateFormat {
 
     private final Feed feed;
     private final JsonRows rows;
+    private final Object key;
     private boolean cutShort;
 
     /** The first piece of the present streamed update that has a row, or -1. Such an update is encoded for one reader, in order. */
@@ -29,7 +30,8 @@ final class Events implements UpdateFormat {
 
     Events(Feed feed) {
         this.feed = feed;
-        this.rows = new JsonRows(feed.view().columns());
+        this.rows = new JsonRows(feed.columns());
+        this.key = feed.columns().equals(feed.view().columns()) ? CONTENT_TYPE : feed.columns();
     }
 
     /** The frontier that an event's id stands for, or null for no id. */
@@ -43,7 +45,7 @@ final class Events implements UpdateFormat {
 
     @Override
     public Object key() {
-        return CONTENT_TYPE;
+        return key;
     }
 
     @Override

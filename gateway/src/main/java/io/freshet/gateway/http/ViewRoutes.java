@@ -1,6 +1,7 @@
 package io.freshet.gateway.http;
 
 import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
 import io.freshet.expr.value.JsonText;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
@@ -14,6 +15,8 @@ import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.FeedWriter;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.subscribe.Lag;
+import io.freshet.gateway.subscribe.Projection;
+import io.freshet.gateway.subscribe.Terms;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
@@ -28,7 +31,13 @@ final class ViewRoutes {
     private final Cluster cluster;
     private final Feeds feeds;
 
-    private record Contents(ViewDef view, ViewRows rows) {}
+    private record Contents(ViewDef view, Terms terms, ViewRows rows) {
+        List<RowBatch> shown() {
+            return terms.outputs() == null
+                    ? rows.rows()
+                    : new Projection(view.columns().size(), terms.outputs()).lazily(rows.rows());
+        }
+    }
 
     ViewRoutes(Cluster cluster, Feeds feeds) {
         this.cluster = cluster;
@@ -38,7 +47,7 @@ final class ViewRoutes {
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
         return cluster.withCurrentCatalog(
                         job,
-                        () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user)
+                        () -> ViewRequest.parse(job, exchange, cluster, name, user)
                                 .thenCompose(request -> {
                                     CompletableFuture<ViewRows> read = cluster.stoppedReads()
                                             .watch(
@@ -47,28 +56,37 @@ final class ViewRoutes {
                                                             .read(
                                                                     request.view(),
                                                                     request.filter(),
-                                                                    cluster.minFrontier(request.settings()))));
+                                                                    cluster.atLeast(
+                                                                            request.terms()
+                                                                                    .premises(),
+                                                                            cluster.minFrontier(request.settings())))));
                                     return cluster.failingRows()
                                             .name(job, user, List.of(request.view()), read)
-                                            .thenApply(rows -> new Contents(
-                                                    request.view(), cluster.unlessFuture(request.view(), rows)));
+                                            .thenApply(rows -> contents(request, rows));
                                 }))
                 .thenCompose(contents -> send(job, exchange, contents, user));
+    }
+
+    private Contents contents(ViewRequest request, ViewRows rows) {
+        if (!rows.moment().isNamedBy(request.catalogVersion())) {
+            throw Cluster.namesChanged();
+        }
+        return new Contents(request.view(), request.terms(), cluster.unlessFuture(request.view(), rows));
     }
 
     private CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents, User user) {
         job.memory().add(contents.rows.ownBytes());
         Output body = exchange.begin(Exchange.JSON);
-        JsonRows format = new JsonRows(contents.view.columns());
+        JsonRows format = new JsonRows(contents.terms.columns());
         // Between rows this holds what goes before the next one: at first the opening, and then a comma.
         StringBuilder text = Json.openArray("rows", describe(contents, user));
-        return new RowCursor(new ComputedRows(contents.rows.rows()))
+        return new RowCursor(new ComputedRows(contents.shown()))
                 .read(
                         job,
                         RowCursor.ALL,
                         row -> {
                             ByteBufUtil.writeUtf8(
-                                    body.bufferFor(row, contents.view.columns().size()), format.append(row, text));
+                                    body.bufferFor(row, contents.terms.columns().size()), format.append(row, text));
                             text.setLength(0);
                             text.append(',');
                         },
@@ -92,20 +110,23 @@ final class ViewRoutes {
     CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user, Consumer<Catalog> login) {
         return cluster.withCurrentCatalog(
                         job,
-                        () -> ViewRequest.parse(job, exchange, cluster.catalog(), name, user)
+                        () -> ViewRequest.parse(job, exchange, cluster, name, user)
                                 .thenCompose(request -> {
                                     SubscriptionRequest subscription = new SubscriptionRequest(
                                             request.view(),
                                             request.filter(),
                                             cluster.history().resumed(request.after()),
-                                            cluster.minFrontier(request.settings()),
+                                            cluster.atLeast(
+                                                    request.terms().premises(),
+                                                    cluster.minFrontier(request.settings())),
                                             request.settings().progressInterval());
-                                    CompletableFuture<Feed> opened = feeds.open(job, user, login, subscription, lag -> {
-                                        if (exchange.hasBegun()) {
-                                            exchange.body().write(Events.lag(lag));
-                                            exchange.body().flush();
-                                        }
-                                    });
+                                    CompletableFuture<Feed> opened =
+                                            feeds.open(job, user, login, subscription, request.terms(), lag -> {
+                                                if (exchange.hasBegun()) {
+                                                    exchange.body().write(Events.lag(lag));
+                                                    exchange.body().flush();
+                                                }
+                                            });
                                     return cluster.failingRows().name(job, user, List.of(request.view()), opened);
                                 }))
                 .thenCompose(feed -> stream(job, exchange, feed));

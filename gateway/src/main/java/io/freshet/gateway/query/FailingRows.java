@@ -71,6 +71,9 @@ public final class FailingRows {
                     || !ErrorRows.DETAIL.equals(refusal.error().detail())) {
                 return CompletableFuture.failedFuture(failure);
             }
+            if (!concealed(refusal, user, views).equals(refusal)) {
+                throw concealed(refusal, user, views);
+            }
             Catalog catalog = cluster.catalog();
             if (views.stream()
                     .anyMatch(view -> new FollowedTables(catalog)
@@ -90,6 +93,14 @@ public final class FailingRows {
                         .orElse(refusal);
             });
         });
+    }
+
+    /** A view's error may quote any of its rows. One who reads it through a plain view may see only some. */
+    public SqlException concealed(SqlException error, User user, List<ViewDef> views) {
+        return ErrorRows.DETAIL.equals(error.error().detail())
+                        && !views.stream().allMatch(view -> user.mayRead(cluster.catalog(), view.relation()))
+                ? new SqlException(error.state(), "a materialized view under this view fails on a row")
+                : error;
     }
 
     private CompletableFuture<Optional<String>> firstDetail(Job job, Iterator<ViewDef> suspects, String message) {
@@ -158,7 +169,7 @@ public final class FailingRows {
                 List.of(ColumnDef.of("origin", SqlType.TEXT)), plan, List.of(SortKey.ascending(0)), none, none);
         Bindings now = new Bindings(List.of(), cluster.env().wallMicros());
         return job.offload(() -> new CompiledQuery(select, cluster.catalog(), _ -> true))
-                .thenCompose(query -> QueryRunner.run(cluster, job, scope, SystemRows.NONE, query, now))
+                .thenCompose(query -> QueryRunner.run(cluster, job, scope, SystemRows.NONE, query, List.of(), now))
                 .thenCompose(answer -> {
                     List<String> rows = new ArrayList<>();
                     return new RowCursor(answer.rows())

@@ -18,6 +18,7 @@ import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.FollowedTables;
+import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
@@ -47,6 +48,8 @@ final class InputReader {
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private final @Nullable String primary;
 
+    private List<Premise> names = List.of();
+
     InputReader(
             Cluster cluster,
             Job job,
@@ -65,6 +68,12 @@ final class InputReader {
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
         this.primary = choosePrimary();
+    }
+
+    /** Says by what names the query has found its views. */
+    InputReader under(List<Premise> found) {
+        names = found;
+        return this;
     }
 
     private <T extends Input> List<T> only(Class<T> kind) {
@@ -275,7 +284,12 @@ final class InputReader {
                                         : at.moment().frontier(),
                                 job.await(
                                         at == null
-                                                ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
+                                                ? cluster.mirror()
+                                                        .read(
+                                                                input.view(),
+                                                                filter,
+                                                                top,
+                                                                cluster.atLeast(names, scope.minFrontier()))
                                                 : at.pin().read(input.view(), filter, top))))
                 .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
     }

@@ -15,6 +15,7 @@ import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.gateway.rows.Sorter;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Premise;
 import io.freshet.plan.Top;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -53,12 +54,19 @@ public final class QueryRunner {
     }
 
     public static CompletableFuture<Answer> run(
-            Cluster cluster, Job job, ReadScope scope, SystemRows system, CompiledQuery query, Bindings bindings) {
+            Cluster cluster,
+            Job job,
+            ReadScope scope,
+            SystemRows system,
+            CompiledQuery query,
+            List<Premise> names,
+            Bindings bindings) {
         long start = cluster.env().nanoTime();
         boolean anyRowsWillDo = query.projection != null && query.select.order().isEmpty();
         return of(job, query, bindings)
                 .thenCompose(runner -> new InputReader(
                                 cluster, job, scope, system, query.inputs, bindings, runner.top())
+                        .under(names)
                         .open(anyRowsWillDo ? runner.wanted() : Long.MAX_VALUE)
                         .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
                             cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
@@ -188,7 +196,7 @@ public final class QueryRunner {
                 .map(Answer::moment)
                 .filter(Objects::nonNull)
                 .reduce((a, b) -> new Moment(
-                        a.seq(), a.timeMicros(), a.tickMicros(), a.frontier().join(b.frontier())))
+                        a.seq(), a.timeMicros(), a.tickMicros(), a.frontier().join(b.frontier()), a.namesVersion()))
                 .orElse(null);
     }
 }

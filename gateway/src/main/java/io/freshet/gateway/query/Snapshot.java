@@ -10,6 +10,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Pin;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.Premise;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -150,6 +151,20 @@ public final class Snapshot implements AutoCloseable {
     /** Notes reads that have been answered, at the moment or at a primary. See {@link ReadNames#add}. */
     void noteNames(List<Input.Table> tables) {
         tables.forEach(table -> names.add(table, cluster.catalog()));
+    }
+
+    /** A view or function that a name has come to mean since the moment would not agree with earlier reads. Tables are checked as they are read. */
+    public void requireNames(List<Premise> premises) {
+        Catalog current = cluster.catalog();
+        for (Premise premise : premises) {
+            boolean isExempt = premise instanceof Premise.NameMeans name
+                    && (name.object() == null || current.table(name.object()).isPresent());
+            if (pinned != null && !isExempt && !premise.holdsIn(pinned.named)) {
+                throw premise.holdsIn(current)
+                        ? conflict(premise.subject() + " was made, renamed or replaced after this transaction's moment")
+                        : Cluster.namesChanged();
+            }
+        }
     }
 
     /** The moment, once it has been taken. */

@@ -55,23 +55,26 @@ public final class Rows {
      */
     public static RowSource project(
             RowSource input, int width, List<Evaluator> outputs, Bindings bindings, boolean keepsErrors) {
-        return map(input, batch -> {
-            RowBatch.Builder result = RowBatch.builder();
-            RowBuilder row = new RowBuilder();
-            Vector[] columns = batch.toColumns(width);
-            List<Vector> values = outputs.stream()
-                    .map(output -> output.evaluate(columns, batch.size(), bindings))
-                    .toList();
-            RowBatch.Cursor entry = batch.cursor();
-            for (int i = 0; entry.next(); i++) {
-                row.clear();
-                for (Vector value : values) {
-                    row.add(keepsErrors ? value : checked(value, i), i);
-                }
-                result.add(entry.diff(), row);
+        return map(input, batch -> project(batch, width, outputs, bindings, keepsErrors));
+    }
+
+    public static RowBatch project(
+            RowBatch batch, int width, List<Evaluator> outputs, Bindings bindings, boolean keepsErrors) {
+        RowBatch.Builder result = RowBatch.builder();
+        RowBuilder row = new RowBuilder();
+        Vector[] columns = batch.toColumns(width);
+        List<Vector> values = outputs.stream()
+                .map(output -> output.evaluate(columns, batch.size(), bindings))
+                .toList();
+        RowBatch.Cursor entry = batch.cursor();
+        for (int i = 0; entry.next(); i++) {
+            row.clear();
+            for (Vector value : values) {
+                row.add(keepsErrors ? value : checked(value, i), i);
             }
-            return result.build();
-        });
+            result.add(entry.diff(), row);
+        }
+        return result.build();
     }
 
     /** The same rows. It fails at the first that holds an ERROR. */

@@ -267,6 +267,7 @@ final class Commands {
         session.portals.closeAll();
         session.prepared.clear();
         transactional().resetAll();
+        change(Setting.ROLE.sqlName(), null, false);
         return transactions.commit(job).thenCompose(_ -> tag("DISCARD ALL"));
     }
 }

@@ -201,8 +201,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         requested.putAll(parameters);
         requested.keySet().removeAll(List.of("user", "database", "replication", "options"));
         requested.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION));
-        Settings settings = new Settings(
-                requested, name -> server.cluster().catalog().sources().contains(name));
+        Settings settings = client.settings(requested, server.cluster()::catalog);
         settings.record(Setting.SESSION_AUTHORIZATION, user);
         settings.record(
                 Setting.IS_SUPERUSER, client.isSuperuser(server.cluster().catalog()) ? "on" : "off");

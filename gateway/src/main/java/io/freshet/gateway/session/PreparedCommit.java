@@ -118,8 +118,9 @@ final class PreparedCommit {
             PreparedStatement prepared = session.prepared.get(bind.statement());
             CachedStatement statement = prepared.statement();
             String zone = session.settings.zone();
-            Planned planned =
-                    statement == null ? null : Statements.readyPlan(statement, catalog, session.caller.user(), zone);
+            Planned planned = statement == null
+                    ? null
+                    : Statements.readyPlan(statement, catalog, session.caller.user(), session.settings);
             List<SqlType> types = prepared.shape().parameters();
             if (planned == null
                     || !(planned.prepared().statement() instanceof Bound.Modify modify)

@@ -8,6 +8,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
@@ -15,9 +16,11 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.copy.CopyEncoder;
 import io.freshet.gateway.copy.CopyOptionsParser;
+import io.freshet.gateway.query.Answer;
 import io.freshet.gateway.query.Constants;
 import io.freshet.gateway.query.QueryExplainer;
 import io.freshet.gateway.query.QueryRunner;
+import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.query.ViewExplainer;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
@@ -30,6 +33,7 @@ import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.FeedRows;
 import io.freshet.gateway.subscribe.FeedWriter;
 import io.freshet.gateway.subscribe.Lag;
+import io.freshet.gateway.subscribe.Terms;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.gateway.transaction.Transaction;
@@ -42,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +62,7 @@ final class Reads {
         Planned planned = execution.planned();
         Bindings bindings = execution.bindings();
         if (statement instanceof Bound.Subscribe subscribe) {
-            return subscribe(job, subscribe, bindings)
+            return subscribe(job, planned, subscribe, bindings)
                     .thenApply(feed -> result(statement, execution.rowsOf(new FeedRows(feed)), null));
         }
         // A statement that may set the zone itself has been planned for that.
@@ -90,8 +95,10 @@ final class Reads {
                                 session.transactions.current(),
                                 SystemCatalog.rowsFor(session.caller),
                                 planned.query(),
+                                planned.prepared().lookups().premises(),
                                 bindings))
                 .thenApply(answer -> {
+                    requireNames(planned, answer);
                     Moment moment = answer.moment();
                     if (moment != null) {
                         session.settings.record(
@@ -107,6 +114,58 @@ final class Reads {
                     }
                     return answer.rows();
                 });
+    }
+
+    private void requireNames(Planned planned, Answer answer) {
+        try {
+            if (answer.moment() != null
+                    && !answer.moment().isNamedBy(planned.catalog().version())) {
+                throw Cluster.namesChanged();
+            }
+            session.transactions
+                    .current()
+                    .requireNamesAtMoment(planned.prepared().lookups().premises());
+        } catch (SqlException e) {
+            answer.rows().close();
+            throw e;
+        }
+    }
+
+    /** Waits until the view has all that was committed before now. One that the transaction has made is computed when it is read. */
+    CompletableFuture<Result> refresh(Job job, ViewDef view) {
+        Cluster cluster = session.cluster;
+        long[] firstTick = {Long.MAX_VALUE};
+        return Futures.repeat(() -> !session.transactions.current().isStored(view)
+                        ? Futures.stop()
+                        : job.await(cluster.controller().takeMoments()).thenCompose(moments -> {
+                            firstTick[0] =
+                                    Math.min(firstTick[0], moments.getFirst().tickMicros());
+                            Moment fresh = moments.stream()
+                                    .filter(moment -> moment.tickMicros() >= firstTick[0]
+                                            && moment.frontier().hasAll(view.sources()))
+                                    .findFirst()
+                                    .orElse(null);
+                            if (cluster.catalog().view(view.id()).isEmpty()) {
+                                throw Cluster.namesChanged();
+                            }
+                            return fresh == null
+                                    ? Futures.againAfter(job.sleep(Snapshot.RETRY_DELAY))
+                                    : namingRows(
+                                                    job,
+                                                    List.of(view),
+                                                    cluster.stoppedReads()
+                                                            .watch(
+                                                                    view,
+                                                                    job.await(cluster.mirror()
+                                                                            .read(
+                                                                                    view,
+                                                                                    Exprs.FALSE,
+                                                                                    fresh.frontier()
+                                                                                            .restrict(
+                                                                                                    view.sources())))))
+                                            .thenApply(_ -> false);
+                        }))
+                .thenApply(_ -> new Result.Tag("REFRESH MATERIALIZED VIEW"));
     }
 
     /** A transaction's own moment grows old without any view being stalled. */
@@ -146,8 +205,10 @@ final class Reads {
                         ? analyze(job, planned, bindings)
                         : CompletableFuture.completedFuture(List.<String>of()))
                 .thenApply(lines::addAll)
-                .thenCompose(_ -> Futures.all(
-                        planned.query().views().stream().map(views::explain).toList()))
+                .thenCompose(_ -> Futures.all(planned.query().views().stream()
+                        .filter(view -> session.caller.user().mayRead(planned.catalog(), view.id()))
+                        .map(views::explain)
+                        .toList()))
                 .thenApply(ofViews -> {
                     for (List<String> own : ofViews) {
                         lines.add("");
@@ -176,28 +237,39 @@ final class Reads {
         return session.cluster.failingRows().name(job, session.caller.user(), views, read);
     }
 
-    private CompletableFuture<Feed> subscribe(Job job, Bound.Subscribe statement, Bindings bindings) {
+    private CompletableFuture<Feed> subscribe(Job job, Planned planned, Bound.Subscribe statement, Bindings bindings) {
         if (!session.transactions.current().isStored(statement.view())) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "materialized view \"" + statement.view().name()
                             + "\" can be subscribed to once the transaction that creates it has committed");
         }
-        Frontier atLeast = session.cluster.minFrontier(session.settings);
+        Frontier atLeast = session.cluster.atLeast(
+                planned.prepared().lookups().premises(), session.cluster.minFrontier(session.settings));
         Duration progress = session.settings.progressInterval();
-        return job.evaluate(() -> new SubscriptionRequest(
-                        statement.view(),
-                        Constants.fixViewFilter(statement.filter(), bindings),
-                        session.cluster.history().resumed(after(statement.after(), bindings)),
-                        atLeast,
-                        progress))
+        return job.evaluate(() -> Map.entry(
+                        Terms.of(planned, statement, bindings),
+                        new SubscriptionRequest(
+                                statement.view(),
+                                Constants.fixViewFilter(statement.filter(), bindings),
+                                session.cluster.history().resumed(after(statement.after(), bindings)),
+                                atLeast,
+                                progress)))
                 .thenCompose(request -> namingRows(
                         job,
                         List.of(statement.view()),
-                        session.server.feeds().open(job, session.caller.user(), _ -> {}, request, lag -> {
-                            session.notice(lag.message());
-                            session.output.flush();
-                        })));
+                        session.server
+                                .feeds()
+                                .open(
+                                        job,
+                                        session.caller.user(),
+                                        _ -> {},
+                                        request.getValue(),
+                                        request.getKey(),
+                                        lag -> {
+                                            session.notice(lag.message());
+                                            session.output.flush();
+                                        })));
     }
 
     private static @Nullable Frontier after(@Nullable Expr after, Bindings bindings) {
@@ -216,7 +288,7 @@ final class Reads {
                         .thenApply(rows ->
                                 new Result.Transfer(() -> copyRows(job, new RowCursor(rows), encoder, columns.size())));
             case Bound.Subscribe subscribe ->
-                subscribe(job, subscribe, bindings)
+                subscribe(job, planned, subscribe, bindings)
                         .thenApply(feed -> new Result.Transfer(() -> {
                             encoder.begin(session.output.buffer());
                             return namingRows(

@@ -96,7 +96,7 @@ final class Session {
     /** The same session on another loop. Call it there. */
     Session movedTo(SqlServer other) {
         prepared.moveTo(other.statements());
-        return new Session(other, inbox, output, caller.user(), settings, caller.processId(), prepared, habit);
+        return new Session(other, inbox, output, caller.login(), settings, caller.processId(), prepared, habit);
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */

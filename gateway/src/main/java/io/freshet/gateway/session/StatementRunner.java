@@ -14,6 +14,7 @@ import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.RowEncoder;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
@@ -163,6 +164,7 @@ final class StatementRunner {
                         .thenApply(checked -> writes.define(checked));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
+            case Bound.Refresh(ViewDef view) -> reads.refresh(job, view);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);
             case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
             case Bound.DeclareCursor cursor -> reads.declare(job, text, cursor, execution);

@@ -18,6 +18,7 @@ import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Property;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
@@ -128,6 +129,8 @@ final class Writes {
                 Dataflow.check(create.view());
             } else if (change instanceof CatalogChange.ReplaceView replace) {
                 Dataflow.check(replace.view());
+            } else if (change instanceof CatalogChange.SetProperty(Property.Setting setting)) {
+                session.settings.check(setting.name(), setting.value());
             }
         }
         transaction.define(define.guarded()).forEach(session::notice);

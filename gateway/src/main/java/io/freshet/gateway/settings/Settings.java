@@ -6,15 +6,19 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.value.SessionZones;
 import io.freshet.gateway.limit.Claim;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Property;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ public final class Settings implements AutoCloseable {
     private final Map<String, String> startup;
 
     private final Predicate<String> isSource;
+    private final Consumer<String> checkRole;
     private Map<String, String> committed;
     private Map<String, String> pending;
     private Map<String, String> current;
@@ -52,12 +57,34 @@ public final class Settings implements AutoCloseable {
     private long idleInTransactionMillis;
     private boolean readOnlyByDefault;
     private @Nullable String zone;
+    private @Nullable String role;
+    private List<String> searchPath = Catalog.DEFAULT_PATH;
     private Frontier minFrontier = Frontier.EMPTY;
 
     /** Starts from a client's startup parameters, which must all be settings. */
     public Settings(Map<String, String> requested, Predicate<String> isSource) {
+        this(requested, isSource, _ -> {}, List.of());
+    }
+
+    /**
+     * @param checkRole throws if the session may not take this role
+     * @param defaults what the session has unless it asks for something else, the strongest last. Those that are no longer valid are left out.
+     */
+    public Settings(
+            Map<String, String> requested,
+            Predicate<String> isSource,
+            Consumer<String> checkRole,
+            List<Property.Setting> defaults) {
+        this.checkRole = checkRole;
         this.isSource = isSource;
         Map<String, String> accepted = new HashMap<>();
+        for (Property.Setting setting : defaults) {
+            try {
+                accepted.put(key(setting.name()), accept(setting.name(), setting.value()));
+            } catch (SqlException _) {
+                // Refusing the login would leave nobody able to mend it.
+            }
+        }
         requested.forEach((name, value) -> accepted.put(key(name), accept(name, value)));
         startup = Map.copyOf(accepted);
         committed = startup;
@@ -126,9 +153,20 @@ public final class Settings implements AutoCloseable {
         return mostBytes;
     }
 
+    /** Fails unless the setting can have this value. */
+    public void check(String name, String value) {
+        var _ = accept(name, value);
+    }
+
+    /** As in PostgreSQL, this leaves the role as it is. */
     public void resetAll() {
-        pending = startup;
-        use(startup);
+        pending = withRoleOf(pending);
+        use(withRoleOf(current));
+    }
+
+    private Map<String, String> withRoleOf(Map<String, String> values) {
+        String name = values.get(Setting.ROLE.sqlName());
+        return name == null ? startup : with(startup, Setting.ROLE.sqlName(), name);
     }
 
     /** Records a value that clients can read but not set. */
@@ -204,6 +242,15 @@ public final class Settings implements AutoCloseable {
         return zone;
     }
 
+    /** That of SET ROLE, if there is one. */
+    public @Nullable String role() {
+        return role;
+    }
+
+    public List<String> searchPath() {
+        return searchPath;
+    }
+
     public Frontier minFrontier() {
         return minFrontier;
     }
@@ -234,6 +281,8 @@ public final class Settings implements AutoCloseable {
         current = values;
         statementTimeoutMillis = Values.millis(get(Setting.STATEMENT_TIMEOUT));
         idleInTransactionMillis = Values.millis(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
+        role = get(Setting.ROLE).equals(Setting.ROLE.initial()) ? null : get(Setting.ROLE);
+        searchPath = isChosen(Setting.SEARCH_PATH) ? Values.names(get(Setting.SEARCH_PATH)) : Catalog.DEFAULT_PATH;
         zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
         minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER)).without(Frontier.HISTORY);
@@ -248,6 +297,8 @@ public final class Settings implements AutoCloseable {
         String accepted = known.map(setting -> setting.accept(value)).orElse(value);
         if (known.equals(Optional.of(Setting.MIN_FRONTIER))) {
             requireSources(Frontier.parse(accepted));
+        } else if (known.equals(Optional.of(Setting.ROLE)) && !accepted.equals(Setting.ROLE.initial())) {
+            checkRole.accept(accepted);
         }
         return accepted;
     }

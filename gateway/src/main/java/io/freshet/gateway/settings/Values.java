@@ -1,6 +1,9 @@
 package io.freshet.gateway.settings;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.value.Ascii;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -28,6 +31,10 @@ final class Values {
             this.millis = millis;
         }
     }
+
+    private static final Pattern LISTED_NAME =
+            Pattern.compile("\\s*+(?:\"((?:[^\"]++|\"\")*+)\"|([^\\s,\"]++))\\s*+(,|\\z)");
+    private static final int MOST_NAMES = 100;
 
     private Values() {}
 
@@ -114,5 +121,25 @@ final class Values {
             }
         }
         return "0";
+    }
+
+    static String searchPath(String text) {
+        var _ = names(text);
+        return text;
+    }
+
+    /** The names in a list such as {@code "$user", public}. */
+    static List<String> names(String list) {
+        List<String> names = new ArrayList<>();
+        for (Matcher item = LISTED_NAME.matcher(list); !list.isBlank(); item.region(item.end(), list.length())) {
+            if (!item.lookingAt() || names.size() == MOST_NAMES) {
+                throw new IllegalArgumentException();
+            }
+            names.add(item.group(1) != null ? item.group(1).replace("\"\"", "\"") : Ascii.lower(item.group(2)));
+            if (item.group(3).isEmpty()) {
+                break;
+            }
+        }
+        return List.copyOf(names);
     }
 }

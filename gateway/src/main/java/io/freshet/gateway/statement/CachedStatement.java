@@ -5,12 +5,16 @@ import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;
 import java.lang.ref.SoftReference;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, and its latest plan. */
 public final class CachedStatement {
     private static final Set<String> ACTING = Set.of(SystemFunctions.SET_CONFIG, SystemFunctions.PG_SLEEP);
+
+    private static final int MOST_PATHS = 32;
 
     final Parsed parsed;
     final Statements.Key key;
@@ -24,6 +28,9 @@ public final class CachedStatement {
      */
     private volatile SoftReference<@Nullable Planned> planned = new SoftReference<>(null);
 
+    /** Earlier plans of the same catalog, the latest first. Tenants often send one text, each with its own schema. */
+    private volatile List<SoftReference<@Nullable Planned>> underOtherPaths = List.of();
+
     private volatile boolean acts;
 
     CachedStatement(Parsed parsed, Statements.Key key, Statements owner, boolean alone) {
@@ -34,17 +41,34 @@ public final class CachedStatement {
     }
 
     @Nullable
-    Planned planned() {
-        return planned.get();
+    Planned planned(List<String> searchPath) {
+        Planned latest = planned.get();
+        if (latest == null || latest.suits(searchPath)) {
+            return latest;
+        }
+        return underOtherPaths.stream()
+                .map(SoftReference::get)
+                .filter(other -> other != null && other.suits(searchPath))
+                .findFirst()
+                .orElse(null);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
     void setPlanned(Planned latest, boolean keeps) {
+        Planned last = planned.get();
+        List<String> path = latest.prepared().lookups().searchPath();
+        underOtherPaths = last == null || path == null || last.suits(path) || last.catalog() != latest.catalog()
+                ? List.of()
+                : Stream.concat(Stream.of(planned), underOtherPaths.stream())
+                        .limit(MOST_PATHS)
+                        .toList();
         acts = latest.prepared().sessionCalls().stream().anyMatch(call -> ACTING.contains(call.name()));
         planned = new SoftReference<>(keeps ? latest : null);
     }
 
     void forgetPlan() {
         planned.clear();
+        underOtherPaths = List.of();
     }
 
     /**
@@ -103,6 +127,7 @@ public final class CachedStatement {
                     Statement.CopyIn _,
                     Statement.CopyOut _,
                     Statement.Subscribe _,
+                    Statement.Refresh _,
                     Statement.ExplainView _,
                     Statement.ExplainQuery _,
                     Statement.ExplainCreate _,

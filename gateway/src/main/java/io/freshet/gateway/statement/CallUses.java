@@ -214,8 +214,12 @@ public final class CallUses {
             case Bound.ExplainQuery explain -> expressions(explain.query());
             case Bound.CopyOut copy -> expressions(copy.rows());
             case Bound.DeclareCursor cursor -> expressions(cursor.rows());
-            case Bound.ExplainView _, Bound.ExplainCreate _, Bound.Define _, Bound.ManageSource _, Bound.CopyIn _ ->
-                List.of();
+            case Bound.ExplainView _,
+                    Bound.ExplainCreate _,
+                    Bound.Define _,
+                    Bound.Refresh _,
+                    Bound.ManageSource _,
+                    Bound.CopyIn _ -> List.of();
         };
     }
 

@@ -6,6 +6,7 @@ import io.freshet.gateway.query.CompiledQuery;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Need;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Prepared;
 import io.freshet.sql.bound.SessionCall;
@@ -29,7 +30,7 @@ public record Planned(
         @Nullable CompiledQuery compiled,
         List<Need> needs) {
 
-    static Planned of(
+    public static Planned of(
             Catalog catalog,
             @Nullable String zone,
             @Nullable String literalZone,
@@ -43,14 +44,18 @@ public record Planned(
                 prepared,
                 new Shape(prepared.parameterTypes(), columns(prepared.statement())),
                 select == null ? null : new CompiledQuery(select, catalog, stored),
-                Need.of(prepared.statement()).distinct().toList());
+                Needs.all(prepared));
+    }
+
+    /** Whether its names mean the same under this search path. */
+    boolean suits(List<String> searchPath) {
+        return prepared.lookups().searchPath() == null
+                || prepared.lookups().searchPath().equals(searchPath);
     }
 
     /** Fails with 42501 unless the user may run the statement. */
-    Planned allowedFor(User user) {
-        for (Need need : needs) {
-            user.check(catalog, need.privilege(), need.relation());
-        }
+    public Planned allowedFor(User user) {
+        user.check(catalog, needs);
         return this;
     }
 
@@ -67,7 +72,12 @@ public record Planned(
                 catalog,
                 zone,
                 literalZone,
-                new Prepared(prepared.statement(), prepared.parameterTypes(), calls, prepared.afterFirstRow()),
+                new Prepared(
+                        prepared.statement(),
+                        prepared.parameterTypes(),
+                        calls,
+                        prepared.afterFirstRow(),
+                        prepared.lookups()),
                 shape,
                 select == null ? compiled : query().of(select),
                 needs);
@@ -101,6 +111,7 @@ public record Planned(
             case Bound.ExplainView _,
                     Bound.ExplainCreate _,
                     Bound.Subscribe _,
+                    Bound.Refresh _,
                     Bound.Modify _,
                     Bound.Define _,
                     Bound.ManageSource _,

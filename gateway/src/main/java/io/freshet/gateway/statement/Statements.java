@@ -8,6 +8,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
@@ -157,8 +158,8 @@ public final class Statements {
 
     /** What {@link #plan} would give outside a transaction, if that takes no planning. */
     public static @Nullable Planned readyPlan(
-            CachedStatement statement, Catalog catalog, User user, @Nullable String zone) {
-        return readyPlan(statement, catalog, user, zone, statement.literalZone(zone));
+            CachedStatement statement, Catalog catalog, User user, Settings settings) {
+        return readyPlan(statement, catalog, user, settings, settings.zone(), statement.literalZone(settings.zone()));
     }
 
     @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
@@ -166,9 +167,10 @@ public final class Statements {
             CachedStatement statement,
             Catalog catalog,
             User user,
+            Settings settings,
             @Nullable String zone,
             @Nullable String literalZone) {
-        Planned known = statement.planned();
+        Planned known = statement.planned(user.searchPath(catalog, settings));
         return known != null
                         && known.catalog() == catalog
                         && Objects.equals(known.zone(), zone)
@@ -184,13 +186,11 @@ public final class Statements {
             Catalog catalog,
             @Nullable String zone,
             @Nullable String literalZone) {
-        Planned known = readyPlan(statement, catalog, transaction.user(), zone, literalZone);
+        Planned known = readyPlan(statement, catalog, transaction.user(), transaction.settings(), zone, literalZone);
         if (known != null) {
             return CompletableFuture.completedFuture(known);
         }
-        if (statement.isDefinition()) {
-            transaction.user().checkSuperuser(catalog, "change the catalog");
-        } else {
+        if (!statement.isDefinition()) {
             plans.add(statement, catalog);
         }
         meters.plans().increment();
@@ -201,7 +201,8 @@ public final class Statements {
                 system,
                 () -> newId(ids),
                 transaction.nowMicros(),
-                id -> transaction.user().mayUse(catalog, id),
+                transaction.user().roleIn(catalog),
+                transaction.user().searchPath(catalog, transaction.settings()),
                 zone,
                 literalZone);
         Supplier<Planned> planning = () -> {

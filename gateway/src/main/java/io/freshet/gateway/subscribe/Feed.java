@@ -1,5 +1,6 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -14,10 +15,12 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,8 @@ public final class Feed implements AutoCloseable {
     private final User user;
     private final Consumer<Catalog> permission;
     private final ViewDef view;
+    private final List<ColumnDef> columns;
+    private final @Nullable Projection projection;
     private final Consumer<Lag> onLag;
     private final Consumer<Feed> onReady;
     private final Consumer<Feed> onClose;
@@ -61,6 +66,10 @@ public final class Feed implements AutoCloseable {
     private boolean drained;
     private @Nullable Runnable reader;
     private @Nullable Update first;
+
+    /** An update that waits for the catalog which its moment names. */
+    private @Nullable Update early;
+
     private @Nullable Moment delivered;
 
     /** The frontier that the client resumes from, until the controller has been asked for its moment. */
@@ -74,6 +83,7 @@ public final class Feed implements AutoCloseable {
             Cluster cluster,
             User user,
             Consumer<Catalog> permission,
+            Terms terms,
             SubscriptionRequest request,
             Consumer<Lag> onLag,
             Consumer<Feed> onReady,
@@ -83,6 +93,9 @@ public final class Feed implements AutoCloseable {
         this.user = user;
         this.permission = permission;
         this.view = request.view();
+        this.columns = terms.columns();
+        this.projection =
+                terms.outputs() == null ? null : new Projection(view.columns().size(), terms.outputs());
         this.undated = request.after();
         this.onLag = onLag;
         this.onReady = onReady;
@@ -95,6 +108,11 @@ public final class Feed implements AutoCloseable {
             end(Futures.toError(refusal).toException());
             return Done.DONE;
         });
+    }
+
+    /** Those of the rows that it gives. */
+    public List<ColumnDef> columns() {
+        return columns;
     }
 
     public ViewDef view() {
@@ -169,7 +187,7 @@ public final class Feed implements AutoCloseable {
         try {
             checkPrivilege();
             letGo();
-            Update update = failure == null ? subscription.poll() : null;
+            Update update = failure == null ? next() : null;
             checkTime(update == null ? null : update.moment());
             if (update != null && delivered == null) {
                 begun.complete(Done.DONE);
@@ -185,9 +203,24 @@ public final class Feed implements AutoCloseable {
             }
             return update;
         } catch (SqlException e) {
-            failure = e;
+            failure = projection == null ? e : cluster.failingRows().concealed(e, user, List.of(view));
             return null;
         }
+    }
+
+    private @Nullable Update next() {
+        Update update = early != null ? early : subscription.poll();
+        if (update != null && !update.moment().isNamedBy(allowedAtVersion)) {
+            if (early == null) {
+                var _ = cluster.controller()
+                        .catalogAt(Check.notNull(update.moment().namesVersion(), "a version"))
+                        .thenRun(() -> onReady.accept(this));
+            }
+            early = update;
+            return null;
+        }
+        early = null;
+        return update == null || projection == null ? update : projection.of(update);
     }
 
     private void letGo() {

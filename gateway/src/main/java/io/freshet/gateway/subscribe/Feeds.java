@@ -7,7 +7,6 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.access.Privilege;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -56,12 +55,18 @@ public final class Feeds {
      * @param onLag told once a second while the view is stalled and the client is waiting for it
      */
     public CompletableFuture<Feed> open(
-            Job job, User user, Consumer<Catalog> login, SubscriptionRequest request, Consumer<Lag> onLag) {
+            Job job,
+            User user,
+            Consumer<Catalog> login,
+            SubscriptionRequest request,
+            Terms terms,
+            Consumer<Lag> onLag) {
+        terms.checkResumable(request.after(), cluster.catalog());
         Consumer<Catalog> permission = catalog -> {
-            user.check(catalog, Privilege.SELECT, request.view().relation());
+            terms.check(catalog, user);
             login.accept(catalog);
         };
-        Feed feed = new Feed(cluster, user, permission, request, onLag, this::wake, this::forget);
+        Feed feed = new Feed(cluster, user, permission, terms, request, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))

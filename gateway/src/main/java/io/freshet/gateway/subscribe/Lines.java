@@ -64,7 +64,7 @@ final class Lines {
         }
         if (piece == UpdateFormat.pieces(update) - 1) {
             line.clear().addBytes(frontierText).addWord(0);
-            for (int i = feed.view().columns().size(); i > 0; i--) {
+            for (int i = feed.columns().size(); i > 0; i--) {
                 line.addNull();
             }
             visitor.accept(line);

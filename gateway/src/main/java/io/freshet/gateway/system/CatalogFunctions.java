@@ -7,12 +7,13 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
-import io.freshet.plan.Catalog;
+import io.freshet.plan.access.RoleDef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,37 @@ final class CatalogFunctions {
 
     static void defineAll() {
         perRelation("$oids", OID, (relation, _) -> relation.oid());
-        perRelation("$names", TEXT, (relation, _) -> relation.qualifiedName());
+        array(
+                "$names",
+                TEXT,
+                caller -> Relation.withIndexes(caller).stream().map(relation -> relation.qualifiedName(caller)));
+        // Under the usual search path that is none of them.
+        array(
+                "$unusually_visible",
+                OID,
+                caller -> Relation.withIndexes(caller).stream()
+                        .filter(relation -> relation.isVisible(caller) != (relation.oid() >= Relation.FIRST_VIEW_OID))
+                        .map(Relation::oid));
+        array("$role_oids", OID, caller -> RoleCatalog.named(caller).map(role -> RoleCatalog.roleOid(role.id())));
+        array("$roles", SqlType.NAME, caller -> RoleCatalog.named(caller).map(RoleDef::name));
+        array(
+                "$commented",
+                TEXT,
+                caller -> Comments.of(caller).stream().map(comment -> comment.oid() + " " + comment.column()));
+        array("$comments", TEXT, caller -> Comments.of(caller).stream().map(Comments.Comment::text));
+        array(
+                "$function_oids",
+                OID,
+                caller -> FunctionCatalog.of(caller).stream().map(FunctionCatalog::oid));
+        array(
+                "$function_arguments",
+                TEXT,
+                caller -> FunctionCatalog.of(caller).stream()
+                        .map(function -> FunctionCatalog.describe(function.parameters())));
+        array(
+                "$function_results",
+                TEXT,
+                caller -> FunctionCatalog.of(caller).stream().map(FunctionCatalog::result));
         perRelation("$keys", TEXT, (_, index) -> index == null ? "" : index.keyList());
         perRelation(
                 "$definitions", TEXT, (relation, index) -> index == null ? relation.definition() : index.definition());
@@ -54,7 +85,7 @@ final class CatalogFunctions {
                 List.of(TEXT),
                 TEXT,
                 (caller, arguments) -> find(caller, arguments.getFirst().text())
-                        .map(Relation::qualifiedName)
+                        .map(relation -> relation.qualifiedName(caller))
                         .orElse(null));
         SystemFunctions.define(
                 "$regtype",
@@ -67,6 +98,14 @@ final class CatalogFunctions {
                 OID,
                 (caller, arguments) ->
                         typeOidOrNull(caller, arguments.getFirst().text()));
+    }
+
+    private static void array(String name, SqlType type, Function<Caller, Stream<?>> elements) {
+        SystemFunctions.define(
+                name,
+                List.of(),
+                type.array(),
+                (caller, _) -> elements.apply(caller).toList());
     }
 
     private static int typeOid(Caller caller, String name) {
@@ -103,13 +142,13 @@ final class CatalogFunctions {
         });
     }
 
-    /** The catalog's own tables are not listed in it, and their OIDs match nothing. */
+    /** The catalog's own tables are not listed in it, and only those that comments are filed under have OIDs. */
     private static long relationOid(Caller caller, String name) {
         if (name.matches("\\d{1,10}")) {
             return Long.parseLong(name);
         }
         if (name.matches("(pg_catalog\\.)?pg_\\w+")) {
-            return 0;
+            return Comments.CLASSES.getOrDefault(name.replace("pg_catalog.", ""), 0);
         }
         return find(caller, name)
                 .orElseThrow(
@@ -121,7 +160,7 @@ final class CatalogFunctions {
         List<String> parts = Identifiers.parse(name);
         return Relation.withIndexes(caller).stream()
                 .filter(relation -> parts.equals(List.of(relation.schema(), relation.name()))
-                        || (relation.schema().equals(Catalog.PUBLIC) && parts.equals(List.of(relation.name()))))
+                        || (parts.equals(List.of(relation.name())) && relation.isVisible(caller)))
                 .findFirst();
     }
 }

@@ -7,10 +7,16 @@ import static io.freshet.expr.SqlType.TEXT;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
+import io.freshet.plan.Catalog;
+import io.freshet.sql.print.Export;
+import io.freshet.sql.print.QueryText;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** {@code freshet.views}, {@code freshet.sources} and {@code freshet.changes}. */
+/** {@code freshet.views}, {@code freshet.definitions}, {@code freshet.sources} and {@code freshet.changes}. */
 final class FreshetSchema {
     private FreshetSchema() {}
 
@@ -31,8 +37,16 @@ final class FreshetSchema {
                         .column("fill_percent", SqlType.INT4, ViewState::fillPercent)
                         .column("replacement", TEXT, ViewState::replacement)
                         .column("sources", TEXT.array(), state -> state.view().sources())
-                        .column("definition", TEXT, state -> state.view().sql())
+                        .byCaller("definition", TEXT, (caller, state) -> QueryText.of(state.view(), caller.catalog()))
                         .column("failing", BOOLEAN, ViewState::failing)
+                        .column(
+                                "time_zone",
+                                TEXT,
+                                state -> Objects.requireNonNullElse(state.view().timeZone(), "UTC"))
+                        .build(),
+                SystemRelation.fetched("freshet.definitions", FreshetSchema::definitions)
+                        .column("position", SqlType.INT4, Map.Entry::getKey)
+                        .column("statement", TEXT, Map.Entry::getValue)
                         .build(),
                 SourceRow.RELATION,
                 ChangeLog.RELATION);
@@ -43,6 +57,15 @@ final class FreshetSchema {
                 .thenApply(states -> states.stream()
                         .map(state ->
                                 state.seenBy(caller.user(), caller.cluster().catalog()))
+                        .toList());
+    }
+
+    private static CompletableFuture<List<Map.Entry<Integer, String>>> definitions(Caller caller, Job job) {
+        Catalog catalog = caller.catalog();
+        caller.user().checkSuperuser(catalog, "export the definitions");
+        return job.offload(() -> Export.of(catalog))
+                .thenApply(all -> IntStream.range(0, all.size())
+                        .mapToObj(i -> Map.entry(i + 1, all.get(i)))
                         .toList());
     }
 }

@@ -24,7 +24,7 @@ final class InformationSchema {
                         .fixed(NAME, Caller.DATABASE, "table_catalog")
                         .column("table_schema", NAME, Relation::schema)
                         .column("table_name", NAME, Relation::name)
-                        .column("table_type", TEXT, each -> each.kind() == Relation.VIEW ? "VIEW" : "BASE TABLE")
+                        .column("table_type", TEXT, each -> each.kind() != Relation.TABLE ? "VIEW" : "BASE TABLE")
                         .build(),
                 columns());
     }

@@ -16,9 +16,19 @@ final class Macros {
     private static final Map<String, Expression> BODIES = new HashMap<>();
 
     static {
-        define("pg_table_is_visible/1", "$1::oid >= '" + Relation.FIRST_VIEW_OID + "'");
+        define(
+                "pg_table_is_visible/1",
+                "($1::oid >= '" + Relation.FIRST_VIEW_OID + "') <> ($1::oid = ANY (\"$unusually_visible\"()))");
         define("pg_type_is_visible/1 pg_function_is_visible/1", "$1 IS NOT NULL");
-        define("pg_get_userbyid/1", "CASE WHEN $1::oid = '" + PgCatalog.OWNER + "' THEN 'freshet'::name END");
+        define("pg_get_userbyid/1", lookUp("$roles", "$role_oids", "$1::oid"));
+        define(
+                "obj_description/1 obj_description/2 shobj_description/2",
+                lookUp("$comments", "$commented", "$1::oid::text || ' 0'"));
+        define("col_description/2", lookUp("$comments", "$commented", "$1::oid::text || ' ' || $2::int::text"));
+        define(
+                "pg_get_function_arguments/1 pg_get_function_identity_arguments/1",
+                lookUp("$function_arguments", "$function_oids", "$1::oid"));
+        define("pg_get_function_result/1", lookUp("$function_results", "$function_oids", "$1::oid"));
         define("pg_encoding_to_char/1", "'UTF8'::name");
         define("pg_get_expr/2 pg_get_expr/3", "$1::text");
         define("pg_get_viewdef/1 pg_get_viewdef/2", lookUp("$definitions"));
@@ -33,10 +43,7 @@ final class Macros {
                 "coalesce((\"$type_names\"())[array_position(\"$type_oids\"(), $1::oid)], \"$format_type\"($1, $2))");
         define("pg_partition_ancestors/1", "$1::oid");
         define("pg_relation_is_publishable/1", "false");
-        define(
-                "obj_description/1 obj_description/2 col_description/2 shobj_description/2 pg_get_ruledef/2"
-                        + " pg_get_statisticsobjdef_columns/1 pg_get_function_result/1 pg_get_function_arguments/1",
-                "NULL::text");
+        define("pg_get_ruledef/2 pg_get_statisticsobjdef_columns/1", "NULL::text");
         define("pg_table_size/1 pg_relation_size/1 pg_total_relation_size/1", "NULL::bigint");
 
         // A cast to one of the reg types: from a name it gives the OID, and from an OID the name.
@@ -55,7 +62,11 @@ final class Macros {
     }
 
     private static String lookUp(String values) {
-        return "(\"" + values + "\"())[array_position(\"$oids\"(), $1::oid)]";
+        return lookUp(values, "$oids", "$1::oid");
+    }
+
+    private static String lookUp(String values, String keys, String key) {
+        return "(\"" + values + "\"())[array_position(\"" + keys + "\"(), " + key + ")]";
     }
 
     private static void define(String signatures, String body) {

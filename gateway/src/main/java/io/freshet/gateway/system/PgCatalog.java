@@ -14,14 +14,15 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.access.Roles;
+import io.freshet.plan.CatalogObject;
+import io.freshet.plan.access.Privilege;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** The tables of {@code pg_catalog}, with the columns that psql and the drivers read. */
 final class PgCatalog {
-    /** The OID of the first user, who owns everything. */
+    /** The OID of the first user. */
     static final int OWNER = 10;
 
     private static final int SYSTEM_SCHEMA = 11;
@@ -32,19 +33,15 @@ final class PgCatalog {
     /** Tables of things that Freshet doesn't have, each with its columns. */
     private static final List<String> EMPTY = List.of(
             "pg_available_extensions: name name, default_version text, comment text",
-            "pg_description: objoid oid, classoid oid, objsubid int4, description text",
             "pg_extension: oid oid, extname name, extnamespace oid, extversion text",
             "pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool",
             "pg_policy: polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text,"
                     + " polwithcheck text",
-            "pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind text, prorettype oid, proretset bool,"
-                    + " proargtypes oid[], proallargtypes oid[], proargnames text[], proargmodes text[]",
             "pg_publication: oid oid, pubname name, puballtables bool",
             "pg_publication_namespace: pnpubid oid, pnnspid oid",
             "pg_publication_rel: prpubid oid, prrelid oid, prqual text, prattrs int2[]",
             "pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled text",
-            "pg_statistic_ext: oid oid, stxrelid oid, stxnamespace oid, stxname name, stxkind text[], stxstattarget int2",
-            "pg_views: schemaname name, viewname name, viewowner name, definition text");
+            "pg_statistic_ext: oid oid, stxrelid oid, stxnamespace oid, stxname name, stxkind text[], stxstattarget int2");
 
     private PgCatalog() {}
 
@@ -64,7 +61,10 @@ final class PgCatalog {
                 settings(),
                 keywords(),
                 tables(),
-                views());
+                views(),
+                plainViews(),
+                Comments.relation(),
+                FunctionCatalog.relation());
         return Stream.concat(
                         Stream.concat(filled, TypeCatalog.relations()),
                         EMPTY.stream().map(PgCatalog::empty))
@@ -73,10 +73,29 @@ final class PgCatalog {
     }
 
     static List<String> schemas(Caller caller) {
+        Catalog catalog = caller.catalog();
+        List<String> sources = caller.user().sources(catalog);
         return Stream.concat(
-                        Stream.of("pg_catalog", "information_schema", Catalog.PUBLIC),
-                        caller.user().sources(caller.catalog()).stream())
+                        Stream.of("pg_catalog", "information_schema"),
+                        catalog.schemas().stream()
+                                .filter(schema -> catalog.sources().contains(schema)
+                                        ? sources.contains(schema) || isAllowed(caller, Privilege.CREATE, schema)
+                                        : mayUse(caller, schema)))
                 .toList();
+    }
+
+    static boolean mayUse(Caller caller, String schema) {
+        return isAllowed(caller, Privilege.USAGE, schema);
+    }
+
+    private static boolean isAllowed(Caller caller, Privilege privilege, String schema) {
+        return caller.catalog()
+                .rights()
+                .allows(caller.user().roleIn(caller.catalog()), privilege, idOf(caller, schema));
+    }
+
+    private static long idOf(Caller caller, String schema) {
+        return caller.catalog().schemaNamed(schema).orElse(CatalogObject.DATABASE.id());
     }
 
     static long schemaOid(String schema) {
@@ -87,8 +106,14 @@ final class PgCatalog {
         return SystemRelation.of("pg_catalog.pg_namespace", PgCatalog::schemas)
                 .column("oid", OID, PgCatalog::schemaOid)
                 .column("nspname", NAME, schema -> schema)
-                .fixed(OID, OWNER, "nspowner")
-                .fixed(TEXT.array(), null, "nspacl");
+                .byCaller("nspowner", OID, (caller, schema) -> RoleCatalog.ownerOid(caller, idOf(caller, schema)))
+                .byCaller(
+                        "nspacl",
+                        TEXT.array(),
+                        (caller, schema) -> caller.catalog().isMade(idOf(caller, schema))
+                                ? RoleCatalog.accessList(
+                                        caller, idOf(caller, schema), List.of(Privilege.USAGE, Privilege.CREATE))
+                                : null);
     }
 
     private static SystemRelation.Builder<Relation> classes() {
@@ -100,7 +125,7 @@ final class PgCatalog {
                 .column("relnatts", INT2, relation -> relation.columns().size())
                 .column("relhasindex", BOOLEAN, relation -> !relation.indexes().isEmpty())
                 .column("relam", OID, relation -> relation.kind() == Relation.INDEX ? BTREE : 0)
-                .fixed(OID, OWNER, "relowner")
+                .byCaller("relowner", OID, (caller, relation) -> RoleCatalog.ownerOid(caller, relation.id()))
                 .fixed(OID, 0, "reltype", "reloftype", "reltablespace", "reltoastrelid")
                 .fixed(INT2, 0, "relchecks")
                 .fixed(INT4, 0, "relpages")
@@ -238,18 +263,26 @@ final class PgCatalog {
     }
 
     private static SystemRelation.Builder<Relation> tables() {
-        return SystemRelation.of("pg_catalog.pg_tables", Relation::tables)
+        return SystemRelation.of("pg_catalog.pg_tables", caller -> Relation.ofKind(Relation.TABLE, caller))
                 .column("schemaname", NAME, Relation::schema)
                 .column("tablename", NAME, Relation::name)
-                .fixed(NAME, Roles.FIRST_USER.name(), "tableowner");
+                .byCaller("tableowner", NAME, (caller, relation) -> RoleCatalog.ownerName(caller, relation.id()));
     }
 
     private static SystemRelation.Builder<Relation> views() {
-        return SystemRelation.of("pg_catalog.pg_matviews", Relation::views)
+        return SystemRelation.of("pg_catalog.pg_matviews", caller -> Relation.ofKind(Relation.VIEW, caller))
                 .column("schemaname", NAME, Relation::schema)
                 .column("matviewname", NAME, Relation::name)
-                .fixed(NAME, Roles.FIRST_USER.name(), "matviewowner")
+                .byCaller("matviewowner", NAME, (caller, relation) -> RoleCatalog.ownerName(caller, relation.id()))
                 .fixed(BOOLEAN, true, "ispopulated")
+                .column("definition", TEXT, Relation::definition);
+    }
+
+    private static SystemRelation.Builder<Relation> plainViews() {
+        return SystemRelation.of("pg_catalog.pg_views", caller -> Relation.ofKind(Relation.PLAIN_VIEW, caller))
+                .column("schemaname", NAME, Relation::schema)
+                .column("viewname", NAME, Relation::name)
+                .byCaller("viewowner", NAME, (caller, relation) -> RoleCatalog.ownerName(caller, relation.id()))
                 .column("definition", TEXT, Relation::definition);
     }
 

@@ -3,13 +3,18 @@ package io.freshet.gateway.system;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.IndexDef;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.sql.print.QueryText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,33 +25,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind {@code relkind}
  *
- * @param definition a view's query
+ * @param query gives a view's
  */
 record Relation(
+        long id,
         long oid,
         char kind,
         String schema,
         String name,
         List<ColumnDef> columns,
-        @Nullable String definition,
+        Supplier<@Nullable String> query,
         List<String> accessList,
         List<Index> indexes) {
     static final char TABLE = 'r';
     static final char VIEW = 'm';
+    static final char PLAIN_VIEW = 'v';
     static final char INDEX = 'i';
 
-    /** Views and their indexes, and nothing else, have OIDs from here on. They are all that the search path finds. */
+    /** Views and their indexes, and nothing else, have OIDs from here on.  */
     static final long FIRST_VIEW_OID = 1L << 30;
 
     private static final long FIRST_TABLE_OID = 1L << 29;
 
     /** A table's primary key, whose constraint has the same name and OID, or an index on a view. */
-    record Index(long oid, String name, boolean primary, List<SortKey> keys) {}
+    record Index(long id, long oid, String name, boolean primary, List<SortKey> keys) {}
 
     /** An index with the relation that it is on. */
     record Indexed(Relation on, Index index) {
         Relation asRelation() {
-            return new Relation(index.oid, INDEX, on.schema, index.name, List.of(), null, List.of(), List.of());
+            return new Relation(
+                    index.id, index.oid, INDEX, on.schema, index.name, List.of(), () -> null, List.of(), List.of());
         }
 
         List<Integer> keyNumbers() {
@@ -72,9 +80,7 @@ record Relation(
         }
 
         private String describe(SortKey key) {
-            String nulls =
-                    key.nullsFirst() == key.descending() ? "" : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
-            return Identifiers.quote(on.columns.get(key.column()).name()) + (key.descending() ? " DESC" : "") + nulls;
+            return new IndexDef.Key(on.columns.get(key.column()).name(), key.descending(), key.nullsFirst()).toSql();
         }
     }
 
@@ -92,14 +98,15 @@ record Relation(
                     .map(place -> SortKey.ascending(table.visiblePlaces().indexOf(place)))
                     .toList();
             all.add(new Relation(
+                    catalog.relationOf(table),
                     oid,
                     TABLE,
                     table.source(),
                     table.name(),
                     table.visibleColumns(),
-                    null,
+                    () -> null,
                     RoleCatalog.accessList(caller, catalog.relationOf(table)),
-                    key.isEmpty() ? List.of() : List.of(new Index(oid + 1, table.keyConstraint(), true, key))));
+                    key.isEmpty() ? List.of() : List.of(new Index(0, oid + 1, table.keyConstraint(), true, key))));
         }
         for (ViewDef view : caller.user().views(catalog)) {
             List<ColumnDef> columns = view.columns().stream()
@@ -107,28 +114,44 @@ record Relation(
                     .toList();
             long oid = oid(FIRST_VIEW_OID, view.relation(), taken);
             List<Index> indexes = catalog.indexesOf(view).stream()
-                    .map(index ->
-                            new Index(oid(FIRST_VIEW_OID, index.id(), taken), index.name(), false, index.order(view)))
+                    .map(index -> new Index(
+                            index.id(), oid(FIRST_VIEW_OID, index.id(), taken), index.name(), false, index.order(view)))
                     .toList();
             all.add(new Relation(
+                    view.relation(),
                     oid,
                     VIEW,
-                    Catalog.PUBLIC,
-                    view.name(),
+                    view.qualifiedName().schema(),
+                    view.qualifiedName().name(),
                     columns,
-                    view.sql(),
+                    () -> QueryText.of(view, catalog),
                     RoleCatalog.accessList(caller, view.relation()),
                     indexes));
+        }
+        for (InlinedDef view : catalog.inlined()) {
+            if (view instanceof InlinedDef.PlainView && caller.user().mayUse(catalog, view.id())) {
+                all.add(new Relation(
+                        view.id(),
+                        oid(FIRST_VIEW_OID, view.id(), taken),
+                        PLAIN_VIEW,
+                        view.name().schema(),
+                        view.name().name(),
+                        view.columns(),
+                        () -> QueryText.of(view, catalog),
+                        RoleCatalog.accessList(caller, view.id()),
+                        List.of()));
+            }
         }
         return all;
     }
 
-    static List<Relation> tables(Caller caller) {
-        return of(caller).stream().filter(relation -> relation.kind == TABLE).toList();
+    @Nullable
+    String definition() {
+        return query.get();
     }
 
-    static List<Relation> views(Caller caller) {
-        return of(caller).stream().filter(relation -> relation.kind == VIEW).toList();
+    static List<Relation> ofKind(char kind, Caller caller) {
+        return of(caller).stream().filter(relation -> relation.kind == kind).toList();
     }
 
     static List<Relation> withIndexes(Caller caller) {
@@ -166,8 +189,18 @@ record Relation(
         return indexes.stream().map(index -> new Indexed(this, index));
     }
 
+    /** Whether its name alone stands for it. */
+    boolean isVisible(Caller caller) {
+        List<String> path = caller.searchPath();
+        return path.contains(schema)
+                && path.subList(0, path.indexOf(schema)).stream()
+                        .noneMatch(earlier -> caller.catalog()
+                                .relationNamed(new QualifiedName(earlier, name))
+                                .isPresent());
+    }
+
     /** The name as a statement would write it. */
-    String qualifiedName() {
-        return (schema.equals(Catalog.PUBLIC) ? "" : Identifiers.quote(schema) + ".") + Identifiers.quote(name);
+    String qualifiedName(Caller caller) {
+        return isVisible(caller) ? Identifiers.quote(name) : new QualifiedName(schema, name).quoted();
     }
 }

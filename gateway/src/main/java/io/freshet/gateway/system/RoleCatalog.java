@@ -13,7 +13,10 @@ import io.freshet.plan.access.Roles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code pg_catalog} shows of roles and their privileges. */
 final class RoleCatalog {
@@ -21,8 +24,12 @@ final class RoleCatalog {
 
     /** A relation's {@code relacl}: the owner's privileges, and those of the roles that the caller can see. */
     static List<String> accessList(Caller caller, long relation) {
-        String owner = Roles.FIRST_USER.name();
-        List<String> items = new ArrayList<>(List.of(owner + "=" + letters(List.of(Privilege.values())) + "/" + owner));
+        return accessList(caller, relation, Privilege.ON_RELATIONS);
+    }
+
+    static List<String> accessList(Caller caller, long relation, List<Privilege> ofOwner) {
+        String owner = Identifiers.quote(Objects.requireNonNullElse(ownerName(caller, relation), "unknown"));
+        List<String> items = new ArrayList<>(List.of(owner + "=" + letters(ofOwner) + "/" + owner));
         for (RoleDef role : caller.catalog().roles().all()) {
             List<Privilege> held = role.grants().get(relation);
             boolean everyone = role.id() == Roles.PUBLIC.id();
@@ -41,6 +48,8 @@ final class RoleCatalog {
                     case UPDATE -> "w";
                     case DELETE -> "d";
                     case TRUNCATE -> "D";
+                    case USAGE -> "U";
+                    case CREATE -> "C";
                 })
                 .collect(Collectors.joining());
     }
@@ -57,7 +66,31 @@ final class RoleCatalog {
                 .toList();
     }
 
-    private static long roleOid(long id) {
+    /** The roles whose names the caller is told, as owners: those that it can act as, and the first user. */
+    static Stream<RoleDef> named(Caller caller) {
+        return caller.catalog().roles().all().stream().filter(role -> isNamed(caller, role.id()));
+    }
+
+    private static boolean isNamed(Caller caller, long role) {
+        return role == Roles.FIRST_USER.id()
+                || (role != Roles.PUBLIC.id()
+                        && caller.catalog().roles().actsAs(caller.user().roleIn(caller.catalog()), role));
+    }
+
+    static @Nullable String ownerName(Caller caller, long object) {
+        return caller.catalog()
+                .roles()
+                .find(caller.catalog().rights().ownerOf(object))
+                .filter(role -> isNamed(caller, role.id()))
+                .map(RoleDef::name)
+                .orElse(null);
+    }
+
+    static long ownerOid(Caller caller, long object) {
+        return roleOid(caller.catalog().rights().ownerOf(object));
+    }
+
+    static long roleOid(long id) {
         return id == Roles.FIRST_USER.id() ? PgCatalog.OWNER : PgCatalog.FIRST_FREE_OID + id % (1 << 28);
     }
 
@@ -70,8 +103,8 @@ final class RoleCatalog {
                 .column("roleid", OID, membership -> roleOid(membership.getValue()))
                 .column("member", OID, membership -> roleOid(membership.getKey()))
                 .fixed(OID, PgCatalog.OWNER, "grantor")
-                .fixed(BOOLEAN, true, "inherit_option")
-                .fixed(BOOLEAN, false, "admin_option", "set_option");
+                .fixed(BOOLEAN, true, "inherit_option", "set_option")
+                .fixed(BOOLEAN, false, "admin_option");
     }
 
     static SystemRelation.Builder<RoleDef> roles() {

@@ -16,7 +16,6 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects.SessionFunction;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of {@code pg_catalog} whose values only the session knows. All but one give NULL for a NULL argument. */
@@ -50,18 +50,26 @@ public final class SystemFunctions {
                 List.of(),
                 TEXT,
                 (caller, _) -> "PostgreSQL " + caller.settings().get(Setting.SERVER_VERSION) + " (Freshet)");
-        for (String name : List.of("current_user", "current_role", "session_user", "user")) {
+        for (String name : List.of("current_user", "current_role", "user")) {
             define(name, List.of(), NAME, (caller, _) -> caller.user().name());
         }
+        define("session_user", List.of(), NAME, (caller, _) -> caller.login().name());
         define("current_database", List.of(), NAME, (_, _) -> Caller.DATABASE);
         define("current_catalog", List.of(), NAME, (_, _) -> Caller.DATABASE);
-        define("current_schema", List.of(), NAME, (_, _) -> Catalog.PUBLIC);
+        define(
+                "current_schema",
+                List.of(),
+                NAME,
+                (caller, _) -> caller.searchPath().stream().findFirst().orElse(null));
         define(
                 "current_schemas",
                 List.of(BOOLEAN),
                 NAME.array(),
-                (_, arguments) ->
-                        isTrue(arguments.get(0)) ? List.of("pg_catalog", Catalog.PUBLIC) : List.of(Catalog.PUBLIC));
+                (caller, arguments) ->
+                        isTrue(arguments.get(0)) && !caller.searchPath().contains("pg_catalog")
+                                ? Stream.concat(Stream.of("pg_catalog"), caller.searchPath().stream())
+                                        .toList()
+                                : caller.searchPath());
         // A transaction that this request began has its time from a moment later.
         define(
                 "statement_timestamp",

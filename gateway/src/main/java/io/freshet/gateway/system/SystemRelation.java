@@ -40,7 +40,7 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
         private final String name;
         private final BiFunction<Caller, Job, CompletableFuture<List<T>>> lister;
         private final List<ColumnDef> columns = new ArrayList<>();
-        private final List<Function<T, Datum>> values = new ArrayList<>();
+        private final List<BiFunction<Caller, T, Datum>> values = new ArrayList<>();
 
         private Builder(String name, BiFunction<Caller, Job, CompletableFuture<List<T>>> lister) {
             this.name = name;
@@ -49,8 +49,12 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
 
         /** @param value gives null, or a Datum, String, Boolean, Character, Integer or Long that suits the type */
         Builder<T> column(String column, SqlType type, Function<T, @Nullable Object> value) {
+            return byCaller(column, type, (_, item) -> value.apply(item));
+        }
+
+        Builder<T> byCaller(String column, SqlType type, BiFunction<Caller, T, @Nullable Object> value) {
             columns.add(ColumnDef.of(column, type));
-            values.add(item -> datum(value.apply(item)));
+            values.add((caller, item) -> datum(value.apply(caller, item)));
             return this;
         }
 
@@ -67,15 +71,15 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
                     name,
                     List.of(),
                     List.copyOf(columns),
-                    (caller, job, _) -> lister.apply(caller, job).thenApply(this::rows));
+                    (caller, job, _) -> lister.apply(caller, job).thenApply(items -> rows(caller, items)));
         }
 
-        private RowSource rows(List<T> items) {
+        private RowSource rows(Caller caller, List<T> items) {
             RowBatch.Builder rows = RowBatch.builder();
             RowBuilder row = new RowBuilder();
             for (T item : items) {
                 row.clear();
-                values.forEach(value -> value.apply(item).addTo(row));
+                values.forEach(value -> value.apply(caller, item).addTo(row));
                 rows.add(1, row);
             }
             return RowSource.of(List.of(rows.build()));

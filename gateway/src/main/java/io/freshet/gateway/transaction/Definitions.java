@@ -101,14 +101,16 @@ public final class Definitions {
         }
         SqlError refusal = refusalByOldDefinitions(more);
         boolean isDependedOn = refusal != null && refusal.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
-        if (more.size() == 1
-                && more.getFirst() instanceof CatalogChange.CreateView(ViewDef view)
+        if (more.getFirst() instanceof CatalogChange.CreateView(ViewDef view)
                 && refusal != null
                 && (isDependedOn
                         || refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
                         || Replacements.AFTER_THE_SWITCH.equals(refusal.detail()))) {
             // It uses a column, a type or a whole row that only a new definition has.
-            apply(replaced.creatingAtSwitch(view));
+            apply(Stream.concat(
+                            replaced.creatingAtSwitch(view).stream(),
+                            more.stream().skip(1))
+                    .toList());
             return List.of();
         }
         List<CatalogChange> remaking = isDependedOn ? replaced.remaking(overlaid) : List.of();
@@ -207,8 +209,9 @@ public final class Definitions {
      * @throws SqlException if it may be made of another transaction's pending definitions
      */
     boolean isCommitted(ViewDef view) {
-        boolean isCommitted =
-                base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
+        boolean isCommitted = base.viewOfRelation(view.relation())
+                .filter(named -> named.id() == view.id())
+                .isPresent();
         if (!isCommitted && visible.borrows()) {
             throw entangled();
         }

@@ -25,6 +25,7 @@ import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
@@ -225,7 +226,7 @@ public final class Transaction implements ReadScope {
     public SourceWork write(TableDef table, String command) {
         checkWrite(readOnly, table, command, cluster.catalog());
         sources.claim(table.source());
-        if (!user.mayRead(catalog(), table.id())) {
+        if (!user().mayRead(catalog(), table.id())) {
             sources.hideRowsInErrors();
         }
         if (definitions == null) {
@@ -266,7 +267,18 @@ public final class Transaction implements ReadScope {
     }
 
     public User user() {
-        return user;
+        return user.as(settings.role(), cluster.catalog());
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    /** Fails unless a statement's names mean at the transaction's moment what they were bound to. Its own DDL is exempt. */
+    public void requireNamesAtMoment(List<Premise> premises) {
+        if (snapshot != null && definitions == null) {
+            snapshot.requireNames(premises);
+        }
     }
 
     @Override

@@ -25,8 +25,8 @@ class KeptPlansTest {
                 .limit(10)
                 .toList();
 
-        assertThat(statements.subList(0, 6)).allMatch(statement -> statement.planned() == null);
-        assertThat(statements.subList(6, 10)).allMatch(statement -> statement.planned() != null);
+        assertThat(statements.subList(0, 6)).allMatch(statement -> statement.planned(List.of()) == null);
+        assertThat(statements.subList(6, 10)).allMatch(statement -> statement.planned(List.of()) != null);
     }
 
     private CachedStatement planned(Catalog catalog) {

@@ -1,8 +1,9 @@
 package io.freshet.plan.access;
 
 import io.freshet.core.codec.Tag;
+import java.util.List;
 
-/** What can be granted on a table or view. SELECT covers subscribing, and reading a table's changes. */
+/** What can be granted. SELECT covers subscribing, and reading a table's changes. */
 public enum Privilege {
     @Tag(1)
     SELECT,
@@ -13,5 +14,13 @@ public enum Privilege {
     @Tag(4)
     DELETE,
     @Tag(5)
-    TRUNCATE
+    TRUNCATE,
+    /** On a schema: looking names up in it. */
+    @Tag(6)
+    USAGE,
+    /** On a schema, making objects in it. On the database, making schemas. */
+    @Tag(7)
+    CREATE;
+
+    public static final List<Privilege> ON_RELATIONS = List.of(SELECT, INSERT, UPDATE, DELETE, TRUNCATE);
 }

@@ -87,6 +87,11 @@ public final class Roles {
         return false;
     }
 
+    /** Whether a role has another's rights: it is that one, a member of it at any depth, or a superuser. */
+    public boolean actsAs(long role, long other) {
+        return isSuperuser(role) || withGroups(role).containsKey(other);
+    }
+
     /** The role and all that it is a member of, at any depth. */
     private Map<Long, RoleDef> withGroups(long role) {
         Map<Long, RoleDef> found = new HashMap<>();
@@ -103,7 +108,7 @@ public final class Roles {
     /**
      * These roles after some changes. One that has been made already is harmless.
      *
-     * @param exists whether a table or view exists. Grants on others are forgotten when their role's next change.
+     * @param exists whether an object exists. Grants on others are forgotten when their role's next change.
      * @throws SqlException if a name is taken, a role is gone, or a membership would be circular
      */
     public Roles apply(List<RoleChange> changes, LongPredicate exists) {

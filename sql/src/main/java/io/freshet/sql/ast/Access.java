@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement about roles and what they may do. */
 public sealed interface Access extends Statement.Unbound {
+    /** What stands for CURRENT_USER where a role is named. No role can have this name. */
+    String CURRENT_USER = "";
+
     /**
      * The attributes that were written; null where none was.
      *
@@ -37,4 +40,14 @@ public sealed interface Access extends Statement.Unbound {
 
     /** GRANT or REVOKE of membership in groups. */
     record Membership(boolean grant, List<String> groups, List<String> roles) implements Access {}
+
+    /** GRANT or REVOKE on schemas, or on the database. */
+    record OnObjects(
+            boolean grant, List<Privilege> privileges, List<ObjectStatement.Target> objects, List<String> roles)
+            implements Access {}
+
+    /** ALTER DEFAULT PRIVILEGES, for what these owners make in these schemas, or with none in any. */
+    record Defaults(
+            List<String> owners, List<String> schemas, boolean grant, List<Privilege> privileges, List<String> roles)
+            implements Access {}
 }

@@ -19,9 +19,11 @@ public sealed interface Statement permits Command, Statement.Unbound {
                     AlterTable,
                     CreateView,
                     CreateIndex,
-                    DropIndex,
                     CreateSchema,
-                    Drop,
+                    CreatePlainView,
+                    CreateFunction,
+                    Refresh,
+                    ObjectStatement,
                     ExplainView,
                     ExplainQuery,
                     ExplainCreate,
@@ -101,18 +103,36 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record CreateIndex(@Nullable String name, boolean ifNotExists, Name view, List<IndexDef.Key> keys)
             implements Unbound {}
 
-    record DropIndex(List<Name> names, boolean ifExists) implements Unbound {}
-
     record ExplainView(Name view) implements Unbound {}
 
     record ExplainQuery(Select query, boolean analyze) implements Unbound {}
 
     record ExplainCreate(CreateView view) implements Unbound {}
 
-    record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
+    record CreateSchema(@Nullable String name, boolean ifNotExists, String owner) implements Unbound {}
 
-    /** DROP MATERIALIZED VIEW or DROP TABLE. */
-    record Drop(boolean views, List<Name> names, boolean ifExists, boolean cascade) implements Unbound {}
+    record CreatePlainView(Name name, boolean orReplace, List<String> columns, boolean asInvoker, String text)
+            implements Unbound {}
+
+    /**
+     * CREATE FUNCTION.
+     *
+     * @param results one without a name, or the columns of RETURNS TABLE
+     * @param header the parameters, result and options, as SQL
+     * @param text the body, as a query
+     */
+    record CreateFunction(
+            Name name,
+            boolean orReplace,
+            List<Column> parameters,
+            List<Column> results,
+            boolean returnsSet,
+            boolean strict,
+            String header,
+            String text)
+            implements Unbound {}
+
+    record Refresh(Name view) implements Unbound {}
 
     record CopyIn(Name table, List<String> columns, List<CopyOption> options) implements Unbound {}
 

@@ -4,14 +4,18 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Premise;
-import io.freshet.plan.ViewDef;
+import io.freshet.plan.CatalogObject;
+import io.freshet.plan.ObjectKind;
+import io.freshet.plan.Property;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.ScramVerifier;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.Bound;
+import io.freshet.sql.rel.Lists;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,16 +26,26 @@ import org.jspecify.annotations.Nullable;
 final class AccessBinder {
     private final Context context;
     private final Catalog catalog;
+    private final Names names;
+    private final List<CatalogChange> defaults = new ArrayList<>();
     private final List<RoleChange> changes = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
 
     AccessBinder(Context context) {
         this.context = context;
+        this.names = new Names(context);
         this.catalog = context.catalog();
     }
 
     Bound bind(Access statement) {
+        if (!(statement instanceof Access.Privileges
+                || statement instanceof Access.OnObjects
+                || statement instanceof Access.Defaults)) {
+            names.requireSuperuser("change roles");
+        }
         String tag = switch (statement) {
+            case Access.OnObjects privileges -> onObjects(privileges);
+            case Access.Defaults rules -> defaults(rules);
             case Access.CreateRole create -> create(create);
             case Access.AlterRole alter -> {
                 set(role(alter.name()), alter.attributes());
@@ -41,8 +55,8 @@ final class AccessBinder {
             case Access.Privileges privileges -> privileges(privileges);
             case Access.Membership membership -> membership(membership);
         };
-        List<CatalogChange> bound = changes.stream()
-                .<CatalogChange>map(CatalogChange.ChangeRole::new)
+        List<CatalogChange> bound = Stream.concat(
+                        changes.stream().map(CatalogChange.ChangeRole::new), defaults.stream())
                 .toList();
         catalog.apply(bound);
         return context.define(tag, bound, notices);
@@ -108,33 +122,65 @@ final class AccessBinder {
         return statement.grant() ? "GRANT ROLE" : "REVOKE ROLE";
     }
 
+    private String onObjects(Access.OnObjects statement) {
+        List<CatalogObject> objects = Lists.map(statement.objects(), names::require);
+        for (CatalogObject object : objects) {
+            names.requireOwner(object);
+            if (!statement.grant()
+                    && statement.privileges().contains(Privilege.USAGE)
+                    && !catalog.isMade(object.id())) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "USAGE can't be revoked on schema " + object.name()
+                                + ": every role may use public and the sources");
+            }
+        }
+        for (String role : statement.roles()) {
+            changes.add(new RoleChange.SetPrivileges(
+                    role(role), Lists.map(objects, CatalogObject::id), statement.privileges(), statement.grant()));
+        }
+        return statement.grant() ? "GRANT" : "REVOKE";
+    }
+
+    private String defaults(Access.Defaults statement) {
+        List<Long> scopes = statement.schemas().isEmpty()
+                ? List.of(CatalogObject.DATABASE.id())
+                : Lists.map(statement.schemas(), names::schema);
+        statement.schemas().forEach(schema -> names.require(new Need(Privilege.CREATE, names.schema(schema))));
+        for (long owner : Lists.map(statement.owners(), names::ownRole)) {
+            for (long grantee : Lists.map(statement.roles(), this::role)) {
+                for (long scope : scopes) {
+                    statement
+                            .privileges()
+                            .forEach(privilege -> defaults.add(ObjectBinder.setOrUnset(
+                                    new Property.DefaultGrant(owner, scope, grantee, privilege), statement.grant())));
+                }
+            }
+        }
+        return "ALTER DEFAULT PRIVILEGES";
+    }
+
     private long relation(Name name) {
         Relations relations = new Relations(context);
-        return relations
-                .findView(name)
-                .map(ViewDef::relation)
-                .orElseGet(() -> catalog.relationOf(relations.table(name)));
+        CatalogObject found = relations.relation(name);
+        if (found.kind() == ObjectKind.INDEX) {
+            throw Names.wrongKind(found, ObjectKind.TABLE);
+        }
+        names.requireOwner(found);
+        return relations.findTable(name).map(catalog::relationOf).orElse(found.id());
     }
 
     private Stream<Long> relationsIn(String schema) {
-        if (schema.equals(Catalog.PUBLIC)) {
-            return catalog.views().stream().map(ViewDef::relation);
-        }
-        if (!catalog.sources().contains(schema)) {
-            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist");
-        }
-        return catalog.tables().stream()
-                .filter(table -> table.source().equals(schema))
-                .map(catalog::relationOf);
+        var _ = names.schema(schema);
+        List<CatalogObject> relations = catalog.objectsIn(schema).stream()
+                .filter(object -> object.kind() != ObjectKind.FUNCTION)
+                .toList();
+        relations.forEach(names::requireOwner);
+        return relations.stream().map(CatalogObject::id);
     }
 
     private long role(String name) {
-        long id = catalog.roles()
-                .find(name)
-                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"))
-                .id();
-        context.premises.add(new Premise.RoleMeans(name, id));
-        return id;
+        return names.role(name).id();
     }
 
     private long newId() {

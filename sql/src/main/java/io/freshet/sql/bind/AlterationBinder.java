@@ -6,7 +6,6 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
@@ -14,10 +13,9 @@ import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Binds one ALTER TABLE. */
 final class AlterationBinder {
@@ -25,25 +23,26 @@ final class AlterationBinder {
 
     private final Context context;
     private final DefinitionBinder definitions;
-    private final List<String> notices = new ArrayList<>();
-    private final Set<Long> droppedViews = new HashSet<>();
+    private final Cascade cascade;
+    private final List<String> notices;
 
     AlterationBinder(Context context) {
         this.context = context;
+        this.cascade = new Cascade(context);
+        this.notices = cascade.notices;
         this.definitions = new DefinitionBinder(context);
     }
 
     Bound bind(Statement.AlterTable alter) {
         Relations relations = new Relations(context);
         Name name = alter.name();
-        if (alter.ifExists()
-                && relations.findTable(name).isEmpty()
-                && relations.findView(name).isEmpty()) {
+        if (alter.ifExists() && new Names(context).relation(name).isEmpty()) {
             return DefinitionBinder.skip(TAG, "relation \"" + name.name() + "\" does not exist");
         }
         context.storeIn("a default");
         TableDef before = relations.table(name);
         context.readDefinition(context.catalog().relationOf(before), "table " + before.qualifiedName());
+        new Names(context).requireOwner(relations.relation(name));
         TableDef table = before;
         // As in PostgreSQL, columns are dropped before any is added.
         for (Statement.Alteration alteration : alter.alterations()) {
@@ -52,7 +51,7 @@ final class AlterationBinder {
         for (Statement.Alteration alteration : alter.alterations()) {
             table = alteration instanceof Statement.AddColumn add ? add(table, add) : table;
         }
-        List<CatalogChange> changes = definitions.dropViews(droppedViews, true, notices);
+        List<CatalogChange> changes = cascade.changes();
         return definitions.define(
                 TAG,
                 table.equals(before) ? changes : Lists.concat(changes, List.of(new CatalogChange.AlterTable(table))),
@@ -89,12 +88,14 @@ final class AlterationBinder {
             throw SqlException.unsupported("dropping a column of the primary key");
         }
         if (drop.cascade()) {
-            context.premises.add(new Premise.KnowsDependents());
-            for (ViewDef reader : context.catalog().readersOf(table, place)) {
-                if (droppedViews.add(reader.id())) {
-                    notices.add(definitions.cascadesTo(reader));
-                }
-            }
+            Set<Long> readers = context.catalog().readersOf(table, place).stream()
+                    .map(ViewDef::id)
+                    .collect(Collectors.toSet());
+            cascade.reach(
+                    view -> readers.contains(view.id()),
+                    input -> input.relation() == table.id()
+                            && input.columns().stream().anyMatch(column -> column.needed() && column.id() == place));
+            cascade.reachDependents();
         }
         return table.withoutColumn(place);
     }

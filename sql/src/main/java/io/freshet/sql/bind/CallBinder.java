@@ -42,7 +42,12 @@ final class CallBinder {
         Optional<SystemObjects.SessionFunction> session = context.environment
                 .system()
                 .function(schema, name, call.arguments().size());
-        if (call.options().withinGroup()) {
+        FunctionCalls made = new FunctionCalls(context, scope);
+        boolean mayBeMade = !made.candidates(function).isEmpty();
+        if (mayBeMade && (function.schema() != null || made.isKnown(function))) {
+            requirePlain(call);
+            return made.value(function, expressions.bindAll(call.arguments()));
+        } else if (call.options().withinGroup()) {
             return aggregates().bind(call);
         } else if (session.isPresent() && !(name.equals("statement_timestamp") && context.definesView())) {
             requirePlain(call);
@@ -110,8 +115,22 @@ final class CallBinder {
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));
         }
-        Expr result =
-                name.equals("grouping") ? aggregates().grouping(arguments) : context.resolver.function(name, arguments);
+        if (mayBeMade && made.fitsExactly(function, arguments)) {
+            requirePlain(call);
+            return made.value(function, arguments);
+        }
+        Expr result;
+        try {
+            result = name.equals("grouping")
+                    ? aggregates().grouping(arguments)
+                    : context.resolver.function(name, arguments);
+        } catch (SqlException e) {
+            if (!mayBeMade
+                    || (e.state() != SqlState.UNDEFINED_FUNCTION && e.state() != SqlState.FEATURE_NOT_SUPPORTED)) {
+                throw e;
+            }
+            result = made.value(function, arguments);
+        }
         requirePlain(call);
         return result;
     }

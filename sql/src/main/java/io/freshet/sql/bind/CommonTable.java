@@ -77,7 +77,7 @@ final class CommonTable {
         try {
             attempt.run();
         } catch (SqlException e) {
-            if (context.references == null) {
+            if (!References.isLenient(context)) {
                 throw e;
             }
             failure = e;

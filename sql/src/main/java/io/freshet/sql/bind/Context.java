@@ -7,12 +7,15 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.access.Need;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Computed;
 import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.Lookups;
 import io.freshet.sql.bound.Prepared;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.ColumnIds;
@@ -31,6 +34,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all the binders of one statement share. */
@@ -75,18 +80,46 @@ final class Context {
     @Nullable
     References references;
 
+    BoundText text = new BoundText(null);
+
+    /** What {@code $1} and so on stand for, in a function's body. */
+    @Nullable
+    List<Expr> arguments;
+
+    final Inlining inlining;
+
+    /** The privileges that the text's own role needs, beyond those on what its plan scans. */
+    final Set<Need> needs = new LinkedHashSet<>();
+
+    /** Those that the statement's role needs for views that are read with its rights, however deep they lie. */
+    final Set<Need> callersNeeds = new LinkedHashSet<>();
+
+    /** The ids that are scanned for the text itself, and for plain views in it. */
+    final Set<Long> scanned = new HashSet<>();
+
+    final Set<Long> lent = new HashSet<>();
+
+    boolean usesSearchPath;
+
     private final int parameters;
     private final List<SessionCall> sessionCalls = new ArrayList<>();
     private @Nullable String storedIn;
     private long repeatedNodes;
+
+    /** For a part of a statement that shares nothing with the rest. */
+    Context(Context outer) {
+        this(outer.environment, List.of(), 0, new Databases(outer.catalog()), outer.inlining, outer.readTwice);
+    }
 
     private Context(
             Environment environment,
             List<SqlType> declared,
             int highestParameter,
             Databases databases,
+            Inlining inlining,
             Set<Query.CommonTable> readTwice) {
         this.readTwice = readTwice;
+        this.inlining = inlining;
         this.environment = environment;
         this.databases = databases;
         this.tracesOrigins = databases.disagree();
@@ -101,7 +134,13 @@ final class Context {
      */
     static <T> T bind(
             Environment environment, List<SqlType> declared, int highestParameter, Function<Context, T> binder) {
-        return bind(environment, declared, highestParameter, new Databases(environment.catalog()), binder);
+        return bind(
+                environment,
+                declared,
+                highestParameter,
+                new Databases(environment.catalog()),
+                new Inlining(environment.role(), true),
+                binder);
     }
 
     static <T> T bind(
@@ -109,10 +148,11 @@ final class Context {
             List<SqlType> declared,
             int highestParameter,
             Databases databases,
+            Inlining inlining,
             Function<Context, T> binder) {
         Set<Query.CommonTable> readTwice = Collections.newSetFromMap(new IdentityHashMap<>());
-        Supplier<T> attempt =
-                () -> binder.apply(new Context(environment, declared, highestParameter, databases, readTwice));
+        Supplier<T> attempt = () ->
+                binder.apply(new Context(environment, declared, highestParameter, databases, inlining, readTwice));
         try {
             T bound = attempt.get();
             if (readTwice.isEmpty() && databases.lendNothing()) {
@@ -212,20 +252,43 @@ final class Context {
     }
 
     List<CatalogChange> afterPremises(List<CatalogChange> changes) {
-        return Lists.<CatalogChange>concat(List.copyOf(premises), changes);
+        return Lists.<CatalogChange>concat(premises(), changes);
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
         return new Bound.Define(
-                tag,
-                changes,
-                notices,
-                List.copyOf(namedTables.values()),
-                databases.namedEnums(),
-                List.copyOf(premises));
+                tag, changes, notices, List.copyOf(namedTables.values()), databases.namedEnums(), premises());
     }
 
     Prepared prepared(Bound statement, Computed afterFirstRow) {
-        return new Prepared(statement, resolver.parameterTypes(), List.copyOf(sessionCalls), afterFirstRow);
+        // The calls in a definition are made when it is used.
+        return new Prepared(
+                statement,
+                resolver.parameterTypes(),
+                statement instanceof Bound.Define ? List.of() : sessionCalls(),
+                afterFirstRow,
+                lookups());
+    }
+
+    List<SessionCall> sessionCalls() {
+        return List.copyOf(sessionCalls);
+    }
+
+    /** All that the text's own role needs to read a plan of it. */
+    Stream<Need> needsOf(Plan plan) {
+        return Stream.concat(needs.stream(), lookups().needsOf(plan));
+    }
+
+    private List<Premise> premises() {
+        return Stream.concat(premises.stream(), inlining.versions.stream()).toList();
+    }
+
+    private Lookups lookups() {
+        return new Lookups(
+                premises(),
+                Stream.concat(needs.stream(), callersNeeds.stream()).toList(),
+                lent.stream().filter(id -> !scanned.contains(id)).collect(Collectors.toSet()),
+                usesSearchPath ? environment.searchPath() : null,
+                !inlining.views.isEmpty());
     }
 }

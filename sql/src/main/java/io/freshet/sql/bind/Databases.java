@@ -139,6 +139,18 @@ final class Databases {
         return name.array() ? found.getFirst().array() : found.getFirst();
     }
 
+    /** Takes over the enums that an inlined query names. */
+    void include(Databases inner) {
+        inner.named.stream()
+                .filter(labels -> named.stream().noneMatch(labels::isSameVersion))
+                .toList()
+                .forEach(named::add);
+    }
+
+    List<String> sources() {
+        return List.copyOf(read);
+    }
+
     List<TypeDetail.Enumeration> namedEnums() {
         return List.copyOf(named);
     }

@@ -70,7 +70,7 @@ final class DeadBranches {
 
     /** A comparison with NULL is NULL, whatever its other side was. */
     Expr operator(Scope scope, Expression.Operator written, Supplier<Expr> operator) {
-        return context.references != null && hasNullOperand(written, COMPARISONS)
+        return References.isLenient(context) && hasNullOperand(written, COMPARISONS)
                 ? inCondition(scope, operator, _ -> Exprs.nullOf(SqlType.BOOLEAN))
                 : operator.get();
     }
@@ -88,7 +88,7 @@ final class DeadBranches {
 
     private Expr inCondition(Scope scope, Supplier<Expr> part, Function<SqlException, Expr> standIn) {
         Clause clause = scope.level().clause();
-        if (context.references == null
+        if (!References.isLenient(context)
                 || !(clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)) {
             return part.get();
         }

@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -11,47 +10,47 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.FilteredScan;
+import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.sql.ast.Name;
+import io.freshet.plan.Wording;
+import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Binds CREATE and DROP to changes of the catalog. */
+/** Binds CREATE TABLE and CREATE MATERIALIZED VIEW to changes of the catalog. */
 final class DefinitionBinder {
     private final Context context;
     private final Catalog catalog;
-    private final Relations relations;
+    private final Names lookup;
 
     DefinitionBinder(Context context) {
         this.context = context;
         this.catalog = context.catalog();
-        this.relations = new Relations(context);
+        this.lookup = new Names(context);
     }
 
     Bound createTable(Statement.CreateTable create) {
         String tag = "CREATE TABLE";
-        Name name = create.name();
+        QualifiedName name = lookup.forCreation(create.name());
         String source = name.schema();
-        if (source == null || Relations.isInViewSchema(name)) {
+        if (!catalog.sources().contains(source)) {
             throw new SqlException(
                     SqlState.INVALID_SCHEMA_NAME,
                     "a table must be created in the schema of a source: " + String.join(", ", catalog.sources()));
         }
-        if (create.ifNotExists() && relations.findTable(name).isPresent()) {
+        if (create.ifNotExists() && lookup.relation(name).isPresent()) {
             return skip(tag, "relation \"" + name.name() + "\" already exists");
         }
         if (create.columns().size() > Parser.MAX_COLUMNS) {
@@ -66,7 +65,10 @@ final class DefinitionBinder {
         String keyName = create.primaryKeys().getFirst().name();
         return define(
                 tag,
-                List.of(new CatalogChange.CreateTable(keyName == null ? table : table.withKeyName(keyName))),
+                lookup.creation(
+                        new CatalogChange.CreateTable(keyName == null ? table : table.withKeyName(keyName)),
+                        table.id(),
+                        source),
                 List.of());
     }
 
@@ -117,11 +119,17 @@ final class DefinitionBinder {
     Bound createView(Statement.CreateView create) {
         String tag = "CREATE MATERIALIZED VIEW";
         ViewDef view = view(create);
-        if (create.ifNotExists() && relations.findView(create.name()).isPresent()) {
+        if (create.ifNotExists() && lookup.relation(view.qualifiedName()).isPresent()) {
             return skip(tag, "relation \"" + view.name() + "\" already exists");
         }
         if (view.relation() == view.id()) {
-            return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
+            return define(
+                    tag,
+                    lookup.creation(
+                            new CatalogChange.CreateView(view),
+                            view.id(),
+                            view.qualifiedName().schema()),
+                    List.of());
         }
         List<ViewDef> readers = Replanner.readersOfWholeRows(catalog, view, context.environment.newIds());
         return define(
@@ -138,130 +146,85 @@ final class DefinitionBinder {
     }
 
     ViewDef view(Statement.CreateView create) {
-        Name name = create.name();
-        if (!Relations.isInViewSchema(name)) {
-            throw catalog.sources().contains(name.schema())
-                    ? SqlException.unsupported("a view outside the schema public")
-                    : new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name.schema() + "\" does not exist");
+        QualifiedName name = lookup.forCreation(create.name());
+        CatalogObject taken = create.orReplace() ? lookup.relation(name).orElse(null) : null;
+        if (taken != null && taken.kind() != ObjectKind.MATERIALIZED_VIEW) {
+            throw Names.wrongKind(taken, ObjectKind.MATERIALIZED_VIEW);
         }
-        context.storeIn("a view");
-        Selection query = new QueryBinder(context).bind(create.query(), Scope.root(Clause.FROM));
+        if (taken != null) {
+            lookup.requireOwner(taken);
+        }
+        ViewDef view = query(
+                create.query(),
+                create.text(),
+                create.columns(),
+                taken == null ? context.environment.role() : catalog.rights().ownerOf(taken.id()));
+        requireReadable(view.plan());
+        return taken == null
+                ? view.of(view.id(), name.toString(), name)
+                : view.of(
+                        taken.id(),
+                        catalog.viewOfRelation(taken.id()).orElseThrow().storedName(),
+                        name);
+    }
 
-        if (create.columns().size() > query.fields().size()) {
-            throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
-        }
+    /** A view that is only explained, and so needs no right to make it. */
+    ViewDef imagined(Statement.CreateView create) {
+        ViewDef view = query(create.query(), create.text(), create.columns(), context.environment.role());
+        return view.of(
+                view.id(),
+                create.name().name(),
+                new QualifiedName(Catalog.PUBLIC, create.name().name()));
+    }
+
+    /** A definition that has yet to get its name. */
+    ViewDef query(Query text, String sql, List<String> columnNames, long owner) {
+        context.storeIn("a view");
+        context.inlining.storedFor = owner;
+        Selection query = new QueryBinder(context).bind(text, Scope.root(Clause.FROM));
         Rel rel = query.toRel(context);
-        List<Field> fields =
-                Field.rename(Field.zip(Field.names(query.fields()), rel.columns()), create.columns(), name.name());
-        Relations.requireDistinct(Field.names(fields));
-        // None is marked NOT NULL: the views that read this one must stay right when it is replaced.
-        List<ColumnDef> columns = Lists.map(fields, Field::toColumn);
+        List<ColumnDef> columns = columns(Field.zip(Field.names(query.fields()), rel.columns()), columnNames);
         Plan plan = FailingConstants.checked(rel.toPlan(), catalog);
+        if (!context.inlining.views.isEmpty()) {
+            plan = FilteredScan.of(plan).map(FilteredScan::toPlan).orElse(plan);
+        }
         long id = newId();
-        ViewDef replaced = create.orReplace() ? relations.findView(name).orElse(null) : null;
+        Wording wording = context.text.wording(
+                context.inlining, !Lists.map(columns, ColumnDef::name).equals(Field.names(query.fields())));
         ViewDef view = new ViewDef(
                 id,
-                name.name(),
-                create.text(),
+                "",
+                sql,
                 columns,
                 plan,
                 catalog.sourcesOf(plan),
-                replaced == null ? id : replaced.relation(),
+                id,
                 null,
-                null,
+                wording.editions().isEmpty() ? null : context.text.references(plan),
                 null,
                 context.environment.zone(),
-                context.environment.nowMicros() == 0 ? null : context.environment.nowMicros());
+                ViewDef.DIALECT,
+                context.environment.nowMicros() == 0 ? null : context.environment.nowMicros(),
+                null,
+                wording);
         List<TypeDetail.Enumeration> named = context.databases.namedEnums();
         return named.isEmpty() ? view : view.withMeanings(KnownEnums.withCasts(view.meanings(), named));
     }
 
-    /** Each source is a schema already, and there are no others. */
-    Bound createSchema(Statement.CreateSchema create) {
-        if (!catalog.sources().contains(create.name()) && !create.name().equals(Catalog.PUBLIC)) {
-            throw SqlException.unsupported("CREATE SCHEMA (each source is a schema)");
+    /** None is marked NOT NULL: the views that read this one must stay right when it is replaced. */
+    static List<ColumnDef> columns(List<Field> results, List<String> names) {
+        if (names.size() > results.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
-        String message = "schema \"" + create.name() + "\" already exists";
-        if (!create.ifNotExists()) {
-            throw new SqlException(SqlState.DUPLICATE_SCHEMA, message);
-        }
-        return skip("CREATE SCHEMA", message);
+        List<Field> fields = Field.rename(results, names, "the view");
+        Relations.requireDistinct(Field.names(fields));
+        return Lists.map(fields, Field::toColumn);
     }
 
-    Bound drop(Statement.Drop drop) {
-        String kind = drop.views() ? "materialized view" : "table";
-        List<String> notices = new ArrayList<>();
-        Set<Long> dropped = new LinkedHashSet<>();
-        if (drop.cascade()) {
-            context.premises.add(new Premise.KnowsDependents());
-        }
-        for (Name name : drop.names()) {
-            if (drop.ifExists()
-                    && relations.findView(name).isEmpty()
-                    && relations.findTable(name).isEmpty()) {
-                notices.add(kind + " \"" + name.name() + "\" does not exist, skipping");
-            } else {
-                dropped.add(
-                        drop.views()
-                                ? relations.view(name).id()
-                                : relations.table(name).id());
-            }
-        }
-        List<CatalogChange> changes = new ArrayList<>();
-        if (!drop.views()) {
-            dropped.forEach(id -> changes.add(new CatalogChange.DropTable(id)));
-        }
-        return define(
-                "DROP " + kind.toUpperCase(Locale.ROOT),
-                Lists.concat(dropViews(dropped, drop.cascade(), notices), changes),
-                notices);
-    }
-
-    /** Drops the views among these tables and views, and with {@code cascade} every view that depends on any of them. */
-    List<CatalogChange> dropViews(Set<Long> ids, boolean cascade, List<String> notices) {
-        Set<Long> dropped = new HashSet<>(ids);
-        List<CatalogChange> changes = new ArrayList<>();
-        for (ViewDef view : catalog.views()) {
-            if (cascade && !dropped.contains(view.id()) && view.plan().readsAny(dropped)) {
-                dropped.add(view.id());
-                notices.add(cascadesTo(view));
-            }
-            if (dropped.contains(view.id())) {
-                changes.add(new CatalogChange.DropView(view.relation()));
-            }
-        }
-        if (cascade) {
-            changes.addAll(giveUpReplacements(
-                    view -> dropped.contains(view.id()) || view.plan().readsAny(dropped), dropped, notices));
-        }
-        // Views come after what they read, so the reverse order drops dependents first.
-        return changes.reversed();
-    }
-
-    /** Another session's new definition has not taken effect, so a cascade that reaches only that leaves its view as it is. */
-    List<CatalogChange> giveUpReplacements(Predicate<ViewDef> isReached, Set<Long> droppedViews, List<String> notices) {
-        List<CatalogChange> changes = new ArrayList<>();
-        for (ViewDef request : catalog.replacements().requested()) {
-            if (isReached.test(request)
-                    && catalog.viewOfRelation(request.relation())
-                            .filter(view -> !droppedViews.contains(view.id()))
-                            .isPresent()) {
-                notices.add("drop cascades to the new definition of materialized view " + request.name());
-                changes.add(new CatalogChange.AbandonDrafts(
-                        request.id(),
-                        new SqlError(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "what the new definition of materialized view " + request.name()
-                                        + " reads was dropped before the switch")));
-            }
-        }
-        return changes;
-    }
-
-    /** Notes that a view is dropped for what its query reads, and gives the notice. */
-    String cascadesTo(ViewDef view) {
-        context.readDefinition(view.relation(), "materialized view " + view.name());
-        return "drop cascades to materialized view " + view.name();
+    void requireReadable(Plan plan) {
+        Stream.concat(context.needsOf(plan), context.callersNeeds.stream())
+                .toList()
+                .forEach(lookup::require);
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {

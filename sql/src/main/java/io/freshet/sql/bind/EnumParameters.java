@@ -84,13 +84,13 @@ public final class EnumParameters {
         List<SqlType> found = among(
                 name,
                 catalog.tables().stream()
-                        .filter(table -> environment.mayName().test(table.id()))
+                        .filter(table -> environment.mayName(table.id()))
                         .map(TableDef::visibleColumns));
         if (found.isEmpty()) {
             found = among(
                     name,
                     catalog.views().stream()
-                            .filter(view -> environment.mayName().test(view.id()))
+                            .filter(view -> environment.mayName(view.id()))
                             .map(ViewDef::columns));
         }
         if (found.isEmpty()) {

@@ -236,6 +236,12 @@ final class ExpressionBinder {
     }
 
     private Expr parameter(int number) {
+        if (macroArguments.isEmpty() && context.arguments != null) {
+            if (number > context.arguments.size()) {
+                throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+            }
+            return context.arguments.get(number - 1);
+        }
         if (number <= macroArguments.size()) {
             return macroArguments.get(number - 1);
         }

@@ -7,6 +7,7 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
+import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
@@ -48,7 +49,13 @@ final class FromBinder {
     /** Binds an item. If it is LATERAL, it sees the names of the items {@code before} it. */
     private Input bind(From item, Namespace before) {
         return switch (item) {
-            case From.Relation relation -> own(relation(relation.name(), relation.heirs()), relation.alias());
+            case From.Relation relation ->
+                own(
+                        relation(
+                                relation.name(),
+                                relation.heirs(),
+                                relation.alias() == null ? Wording.Use.RELATION : Wording.Use.RELATION_WITH_ALIAS),
+                        relation.alias());
             case From.Derived derived ->
                 own(derived(derived, derived.lateral() ? scope.seeing(before) : scope), derived.alias());
             case From.TableFunction function ->
@@ -63,7 +70,7 @@ final class FromBinder {
         return input.as(alias);
     }
 
-    private Input relation(Name name, From.Heirs heirs) {
+    private Input relation(Name name, From.Heirs heirs, Wording.Use use) {
         CommonTable table = name.schema() == null ? scope.table(name.name()) : null;
         if (table != null) {
             return table.reference();
@@ -75,7 +82,7 @@ final class FromBinder {
                                 .findTable(name)
                                 .filter(found -> found.heirs().partitioned())
                                 .isEmpty());
-        Input relation = relations.scan(name, only);
+        Input relation = relations.scan(name, only, use);
         context.rows.noteRelation(relation.names().fields(), relation.names().fields());
         return relation;
     }

@@ -178,7 +178,7 @@ final class Grouping {
 
     /** Earlier releases took a key however it was written, and their views must still be planned. */
     private boolean isStored() {
-        return context.references != null;
+        return References.isLenient(context);
     }
 
     /** @param lenient whether a key that is written in another way will do, where the query would otherwise be refused */

@@ -4,33 +4,30 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.IndexDef;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.ViewDef;
-import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
-/** Binds CREATE INDEX and DROP INDEX. */
+/** Binds CREATE INDEX. */
 final class IndexBinder {
     private static final int MAX_KEYS = 32;
 
     /** A name has 63 bytes at most, and a chosen one needs room for its ending. */
     private static final int MAX_STEM_BYTES = 55;
 
-    private final Catalog catalog;
+    private final Names names;
     private final Relations relations;
     private final DefinitionBinder definitions;
 
     IndexBinder(Context context) {
-        this.catalog = context.catalog();
+        this.names = new Names(context);
         this.relations = new Relations(context);
         this.definitions = new DefinitionBinder(context);
     }
@@ -45,38 +42,18 @@ final class IndexBinder {
                     .toException();
         }
         ViewDef view = relations.view(create.view());
+        names.requireOwner(relations.relation(create.view()));
         if (create.keys().size() > MAX_KEYS) {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "cannot use more than " + MAX_KEYS + " columns in an index");
         }
         create.keys().forEach(key -> check(key.column(), view));
         String name = create.name() == null ? chooseName(view, create.keys()) : create.name();
-        if (create.ifNotExists() && isTaken(name)) {
+        if (create.ifNotExists() && isTaken(view, name)) {
             return DefinitionBinder.skip(tag, "relation \"" + name + "\" already exists");
         }
         IndexDef index = new IndexDef(definitions.newId(), name, view.relation(), create.keys());
         return definitions.define(tag, List.of(new CatalogChange.CreateIndex(index)), List.of());
-    }
-
-    Bound drop(Statement.DropIndex drop) {
-        List<CatalogChange> changes = new ArrayList<>();
-        List<String> notices = new ArrayList<>();
-        for (Name name : drop.names()) {
-            Optional<IndexDef> index =
-                    catalog.index(name.name()).filter(_ -> Relations.isInViewSchema(name) && relations.lookUp(name));
-            String absent = "index \"" + name.name() + "\" does not exist";
-            if (index.isPresent()) {
-                changes.add(new CatalogChange.DropIndex(index.get().id()));
-            } else if (relations.findView(name).isPresent()
-                    || relations.findTable(name).isPresent()) {
-                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not an index");
-            } else if (drop.ifExists()) {
-                notices.add(absent + ", skipping");
-            } else {
-                throw new SqlException(SqlState.UNDEFINED_OBJECT, absent);
-            }
-        }
-        return definitions.define("DROP INDEX", changes, notices);
     }
 
     private static void check(String column, ViewDef view) {
@@ -98,13 +75,14 @@ final class IndexBinder {
             stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
         }
         String name = stem + "_idx";
-        for (int number = 1; isTaken(name); number++) {
+        for (int number = 1; isTaken(view, name); number++) {
             name = stem + "_idx" + number;
         }
         return name;
     }
 
-    private boolean isTaken(String name) {
-        return relations.lookUp(new Name(null, name));
+    private boolean isTaken(ViewDef view, String name) {
+        return names.relation(new QualifiedName(view.qualifiedName().schema(), name))
+                .isPresent();
     }
 }

@@ -67,20 +67,21 @@ final class KnownEnums {
      *
      * @param replanned gives the definition that a view is about to have
      */
-    List<Reference> withPresentIds(List<Reference> references, ViewDef view, UnaryOperator<ViewDef> replanned) {
+    List<Reference> withPresentIds(
+            List<Reference> references, Plan plan, List<String> sources, UnaryOperator<ViewDef> replanned) {
         return Lists.map(references, reference -> {
             if (in(List.of(reference)).isEmpty()) {
                 return reference;
             }
             List<Enumeration> planned =
-                    Lists.concat(scanned(view.plan(), scan -> isOf(reference, scan)), lastOfCasts(references));
+                    Lists.concat(scanned(plan, scan -> isOf(reference, scan)), lastOfCasts(references));
             return reference.with(reference.relation(), Lists.map(reference.columns(), column -> {
                 if (!(column.type().scalar().detail() instanceof Enumeration written)) {
                     return column;
                 }
                 Enumeration last = counterpart(written, planned).orElse(written);
                 Optional<Enumeration> now = isOfCast(reference)
-                        ? counterpart(last, near(view.sources()))
+                        ? counterpart(last, near(sources))
                         : enums(presentType(reference, column, replanned).stream()).stream()
                                 .findFirst();
                 return carried(column, written, last, now.orElse(written));
@@ -103,15 +104,15 @@ final class KnownEnums {
     /** The column's own, since another table or source may still have the enum that it had. */
     private Optional<SqlType> presentType(
             Reference reference, Reference.Column column, UnaryOperator<ViewDef> replanned) {
-        if (reference.schema().equals(Catalog.PUBLIC)) {
+        if (reference.isOfView()) {
             return References.viewOf(reference, catalog).map(replanned).stream()
                     .flatMap(input -> input.columns().stream())
                     .filter(own -> own.name().equals(column.name()))
                     .map(ColumnDef::type)
                     .findFirst();
         }
-        return References.tableOf(reference, catalog).flatMap(table -> {
-            int field = References.fieldOf(reference, column, table, catalog);
+        return reference.tableIn(catalog).flatMap(table -> {
+            int field = reference.fieldOf(column, table, catalog);
             return field < 0
                     ? Optional.empty()
                     : Optional.of(table.visibleColumns().get(field).type());

@@ -27,16 +27,28 @@ public final class OutdatedViews {
     public static List<List<ViewDef>> in(Catalog catalog) {
         List<List<ViewDef>> sets = new ArrayList<>();
         KnownEnums enums = new KnownEnums(catalog);
+        Set<Long> editions = editionsIn(catalog);
         catalog.views().stream()
                 .filter(view -> view.isOfThisDialect()
                         && view.failure() == null
-                        && (new FollowedTables(catalog).usesAlteredRows(view.plan()) || enums.hasChangedCast(view)))
+                        && (new FollowedTables(catalog).usesAlteredRows(view.plan())
+                                || holdsReplacedQueries(view, editions)
+                                || enums.hasChangedCast(view)))
                 .forEach(view -> sets.add(List.of(view)));
         sets.addAll(connect(
                 catalog.views().stream().filter(view -> !view.isOfThisDialect()).toList()));
         sets.removeIf(set -> set.stream()
                 .anyMatch(view -> catalog.replacements().draftOf(view).isPresent()));
         return sets;
+    }
+
+    static Set<Long> editionsIn(Catalog catalog) {
+        return catalog.inlined().stream().map(each -> each.query().edition()).collect(Collectors.toSet());
+    }
+
+    /** A replacement of a plain view or function takes its users along, but that may be given up, and another may have raced it. */
+    static boolean holdsReplacedQueries(ViewDef view, Set<Long> editions) {
+        return !editions.containsAll(view.words().editions());
     }
 
     private static Collection<List<ViewDef>> connect(List<ViewDef> views) {

@@ -5,17 +5,16 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeDetail;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.InheritedOrders;
+import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Plan;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.sql.ast.Name;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -33,10 +31,17 @@ import java.util.stream.IntStream;
  * is called now; or, if that is gone, for whatever now has the name.
  */
 final class References {
+    enum Purpose {
+        REPLANNING,
+        /** See {@link #isTrial}. */
+        TRIAL,
+        INLINING
+    }
+
     private final Context context;
     private final List<Reference> references;
     private final UnaryOperator<ViewDef> replanned;
-    private final boolean isTrial;
+    private final Purpose purpose;
 
     /** The names of the needed columns that are gone, by the failures that stand for them. */
     private final Map<Expr, String> missed = new LinkedHashMap<>();
@@ -45,8 +50,8 @@ final class References {
     private final Map<Expr, String> absent = new LinkedHashMap<>();
 
     /** @param replanned gives the definition that a view is about to have */
-    References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned, boolean isTrial) {
-        this.isTrial = isTrial;
+    References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned, Purpose purpose) {
+        this.purpose = purpose;
         this.context = context;
         this.references = new ArrayList<>(references);
         this.replanned = replanned;
@@ -62,7 +67,17 @@ final class References {
      * results together, which does as well with the columns that are left.
      */
     boolean isTrial() {
-        return isTrial;
+        return purpose == Purpose.TRIAL;
+    }
+
+    /** Whether the text is a materialized view's, which may name what has been dropped, or be one that an earlier release let through. */
+    static boolean isLenient(Context context) {
+        return context.references != null && context.references.purpose != Purpose.INLINING;
+    }
+
+    /** What gives the definition that a view is about to have. */
+    static UnaryOperator<ViewDef> replannedIn(Context context) {
+        return context.references == null ? UnaryOperator.identity() : context.references.replanned;
     }
 
     boolean lacksColumns() {
@@ -79,14 +94,12 @@ final class References {
                 .map(column -> gone(SqlState.UNDEFINED_COLUMN, column.getValue()));
     }
 
-    Optional<Input> scan(Name name, boolean only) {
-        String schema = Objects.requireNonNullElse(name.schema(), Catalog.PUBLIC);
+    Optional<Input> scan(QualifiedName name, boolean only) {
         return IntStream.range(0, references.size())
-                .filter(i -> references.get(i).schema().equals(schema)
-                        && references.get(i).name().equals(name.name()))
+                .filter(i -> references.get(i).isCalled(name))
                 .boxed()
                 .findFirst()
-                .map(i -> schema.equals(Catalog.PUBLIC) ? view(references.get(i)) : table(i, only));
+                .map(i -> references.get(i).isOfView() ? view(name, references.get(i)) : table(name, i, only));
     }
 
     /** Where several tables had one identity, a name means the one that the plan reads under it, or else whichever has it. */
@@ -115,67 +128,38 @@ final class References {
         return catalog.viewOfRelation(written.relation()).or(() -> catalog.view(written.name()));
     }
 
-    static Optional<TableDef> tableOf(Reference written, Catalog catalog) {
-        return catalog.tableOfRelation(written.relation()).or(() -> catalog.table(written.schema(), written.name()));
+    private Input view(QualifiedName name, Reference written) {
+        Input now = context.catalog().inlined(written.relation()).orElse(null) instanceof InlinedDef.PlainView plain
+                ? new PlainViews(context).scan(plain)
+                : new Relations(context)
+                        .scan(replanned.apply(viewOf(written, context.catalog())
+                                .orElseThrow(
+                                        () -> gone(SqlState.UNDEFINED_TABLE, "materialized view " + written.name()))));
+        List<String> columns = Field.names(now.names().fields());
+        return under(name, written, now, Lists.map(written.columns(), column -> columns.indexOf(column.name())));
     }
 
-    /** Which of the table's visible columns one of the query's is, or -1. */
-    static int fieldOf(Reference written, Reference.Column column, TableDef table, Catalog catalog) {
-        boolean same = catalog.relationOf(table) == written.relation();
-        List<Long> ids = Lists.map(table.visiblePlaces(), table::columnId);
-        int field = same ? ids.indexOf(column.id()) : -1;
-        if (field >= 0) {
-            return field;
-        }
-        int namesake = ColumnDef.indexOf(table.visibleColumns(), column.name());
-        boolean taken =
-                same && namesake >= 0 && written.columns().stream().anyMatch(other -> other.id() == ids.get(namesake));
-        return taken ? -1 : namesake;
-    }
-
-    private Input view(Reference written) {
-        ViewDef view = replanned.apply(viewOf(written, context.catalog())
-                .orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "materialized view " + written.name())));
-        Input now = new Relations(context).scan(view);
-        return under(
-                written, now, Lists.map(written.columns(), column -> ColumnDef.indexOf(view.columns(), column.name())));
-    }
-
-    private Input table(int index, boolean only) {
+    private Input table(QualifiedName name, int index, boolean only) {
         Reference written = references.get(index);
-        TableDef table = tableOf(written, context.catalog())
-                .orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "table " + written.schema() + "." + written.name()));
-        List<Long> ids = Lists.map(table.visiblePlaces(), table::columnId);
-
-        List<Integer> fields = new ArrayList<>();
-        List<Reference.Column> found = new ArrayList<>();
-        for (Reference.Column column : written.columns()) {
-            int field = fieldOf(written, column, table, context.catalog());
-            fields.add(field);
-            found.add(
-                    field < 0
-                            ? column
-                            : new Reference.Column(
-                                    column.name(),
-                                    ids.get(field),
-                                    typeAsKnown(
-                                            column.type(),
-                                            table.visibleColumns().get(field).type()),
-                                    column.needed()));
-        }
-        references.set(index, written.to(table, context.catalog().relationOf(table), found));
-        return under(written, new Relations(context).scan(table, only), fields);
+        TableDef table =
+                written.tableIn(context.catalog()).orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "table " + name));
+        references.set(index, written.foundIn(table, context.catalog()));
+        return under(
+                name,
+                written,
+                new Relations(context).scan(table, only),
+                Lists.map(written.columns(), column -> written.fieldOf(column, table, context.catalog())));
     }
 
     /** @param fields for each column that the query knows, which of the input's it is, or -1 */
-    private Input under(Reference written, Input now, List<Integer> fields) {
+    private Input under(QualifiedName called, Reference written, Input now, List<Integer> fields) {
         Namespace.Range range = now.names().ranges().getFirst();
         List<Field> known = new ArrayList<>();
         Extension rows = new Extension(now.rel(), context.ids);
         for (Reference.Column column : written.columns()) {
             int field = fields.get(known.size());
             String name = "column " + column.name() + " of " + written.schema() + "." + written.name();
-            if (field < 0 && column.needed() && written.schema().equals(Catalog.PUBLIC)) {
+            if (field < 0 && column.needed() && written.isOfView()) {
                 throw gone(SqlState.UNDEFINED_COLUMN, name);
             }
             known.add(new Field(
@@ -186,7 +170,7 @@ final class References {
         }
         context.rows.noteRelation(known, range.fields());
         return new Input(
-                rows.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.keys())));
+                rows.rel(), Namespace.of(new Namespace.Range(called.schema(), called.name(), known, range.keys())));
     }
 
     /** A column that was needed may have been so only as a part of its table's whole row, which then does without it. */
@@ -214,15 +198,7 @@ final class References {
         Expr failing =
                 Resolver.raise(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, name + " has been dropped", column.type());
         absent.put(failing, name);
-        return written.schema().equals(Catalog.PUBLIC) && !isTrial ? Exprs.nullOf(column.type()) : rows.column(failing);
-    }
-
-    /** The query's labels are those of the first version that it saw of the column's present enum. */
-    private static SqlType typeAsKnown(SqlType written, SqlType now) {
-        return written.scalar().detail() instanceof TypeDetail.Enumeration known
-                        && known.isVersionOf(now.scalar().detail())
-                ? written
-                : now;
+        return written.isOfView() && !isTrial() ? Exprs.nullOf(column.type()) : rows.column(failing);
     }
 
     private static SqlException gone(SqlState state, String what) {

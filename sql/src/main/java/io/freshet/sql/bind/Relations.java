@@ -6,12 +6,16 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
@@ -23,7 +27,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up tables, views and system relations. A name without a schema is a system relation's or a view's. */
+/** Looks up tables, views and system relations. Those of {@code pg_catalog} come before the search path. */
 final class Relations {
     static final String SYSTEM_SCHEMA = "pg_catalog";
 
@@ -35,27 +39,66 @@ final class Relations {
         this.catalog = context.catalog();
     }
 
-    Input scan(Name name, boolean only) {
-        Optional<Input> known = context.references == null ? Optional.empty() : context.references.scan(name, only);
-        if (known.isPresent()) {
-            return known.get();
+    Input scan(Name name, boolean only, Wording.Use use) {
+        List<String> schemas = new Names(context).schemasFor(name);
+        if (context.references != null) {
+            QualifiedName meant = new QualifiedName(schemas.getFirst(), name.name());
+            Optional<Input> known = context.references.scan(meant, only);
+            if (known.isPresent()) {
+                context.text.mention(
+                        name,
+                        use,
+                        meant,
+                        context.text
+                                .meaningOf(name)
+                                .map(Wording.Mention::inlined)
+                                .orElse(null));
+                return known.get();
+            }
         }
-        String schema = Objects.requireNonNullElse(name.schema(), SYSTEM_SCHEMA);
-        Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
-        if (system.isPresent()) {
-            context.requireSession(name.toString());
-            context.systemColumns.addAll(PostgresCatalog.columnsOf(schema, name.name()));
-            Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
-            return input(schema, name.name(), scan, system.get());
+        for (String schema : name.schema() == null && !schemas.contains(SYSTEM_SCHEMA)
+                ? Lists.concat(List.of(SYSTEM_SCHEMA), schemas)
+                : schemas) {
+            QualifiedName full = new QualifiedName(schema, name.name());
+            Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
+            if (system.isPresent()) {
+                context.requireSession(name.toString());
+                context.systemColumns.addAll(PostgresCatalog.columnsOf(schema, name.name()));
+                context.text.mention(name, use, full, null);
+                Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
+                return input(schema, name.name(), scan, system.get());
+            }
+            CatalogObject found = Catalog.SYSTEM_SCHEMAS.contains(schema)
+                    ? null
+                    : new Names(context).relation(full).orElse(null);
+            if (found != null) {
+                context.text.mention(name, use, full, found.kind() == ObjectKind.VIEW ? found.id() : null);
+                return scan(permitted(found), only);
+            }
         }
-        if (PostgresCatalog.hasRelation(schema, name.name()) && findView(name).isEmpty()) {
+        if (PostgresCatalog.hasRelation(Objects.requireNonNullElse(name.schema(), SYSTEM_SCHEMA), name.name())) {
             throw SqlException.unsupported("the system relation " + name);
         }
-        return findView(name).map(this::scan).orElseGet(() -> scan(table(name), only));
+        throw missing(name);
+    }
+
+    private Input scan(CatalogObject relation, boolean only) {
+        return switch (relation.kind()) {
+            case TABLE -> scan(tableOf(relation), only);
+            case MATERIALIZED_VIEW -> scan(catalog.viewOfRelation(relation.id()).orElseThrow());
+            case VIEW ->
+                new PlainViews(context).scan((InlinedDef.PlainView)
+                        catalog.inlined(relation.id()).orElseThrow());
+            default -> throw Names.wrongKind(relation, ObjectKind.TABLE);
+        };
     }
 
     Input scan(ViewDef view) {
-        return readFrom(view.sources(), view.plan(), input(Catalog.PUBLIC, view.name(), view.scan(), view.columns()));
+        note(view.scan(), view.scan());
+        return readFrom(
+                view.sources(),
+                view.plan(),
+                input(view.qualifiedName().schema(), view.qualifiedName().name(), view.scan(), view.columns()));
     }
 
     Input scan(TableDef table) {
@@ -66,7 +109,13 @@ final class Relations {
         return readFrom(List.of(table.source()), new Plan.TableScan(table), rowsOf(table, only));
     }
 
-    private Input readFrom(List<String> sources, Plan definition, Input rows) {
+    /** @param rows the relation's scan, with those of its children */
+    private void note(Plan scan, Plan rows) {
+        context.scanned.addAll(rows.scannedIds());
+        context.text.name(Reference.of(new Plan.Project(scan, List.of())).getFirst());
+    }
+
+    Input readFrom(List<String> sources, Plan definition, Input rows) {
         context.databases.read(sources);
         if (context.tracesOrigins) {
             List<Set<String>> origins = new ColumnSources(catalog).of(definition);
@@ -85,6 +134,7 @@ final class Relations {
 
     private Input rowsOf(TableDef table, boolean only) {
         Plan rows = only ? Inheritance.scanOnly(table) : Inheritance.scan(table, catalog);
+        note(new Plan.TableScan(table), rows);
         // A child's rows need not keep to its parent's key.
         boolean alone = rows instanceof Plan.TableScan;
         List<ColumnDef> columns = IntStream.range(0, table.columns().size())
@@ -107,42 +157,42 @@ final class Relations {
         return new Input(rel, Namespace.of(new Namespace.Range(schema, name, fields, List.of())));
     }
 
-    /** Whether a table, view or index has the name. PostgreSQL's names are no premises, since definitions follow its tables through renamings. */
-    boolean lookUp(Name name) {
-        QualifiedName full = new QualifiedName(Objects.requireNonNullElse(name.schema(), Catalog.PUBLIC), name.name());
-        Long found = catalog.relationNamed(full).orElse(null);
-        if (catalog.followed(full.schema()).isEmpty()) {
-            context.premises.add(new Premise.NameMeans(full, found));
-        }
-        return found != null;
-    }
-
-    Optional<ViewDef> findView(Name name) {
-        return lookUp(name) && isInViewSchema(name)
-                ? catalog.view(name.name()).map(view -> permitted(view, view.id(), "materialized view " + view.name()))
-                : Optional.empty();
-    }
-
     Optional<TableDef> findTable(Name name) {
-        Optional<TableDef> found = name.schema() == null || !lookUp(name)
-                ? Optional.empty()
-                : catalog.table(name.schema(), name.name())
-                        .map(table -> permitted(table, table.id(), "table " + table.name()));
-        found.ifPresent(table -> context.namedTables.put(table.id(), table));
+        return new Names(context)
+                .relation(name)
+                .filter(found -> found.kind() == ObjectKind.TABLE)
+                .map(this::permitted)
+                .map(this::tableOf);
+    }
+
+    /** A table, a view or an index. */
+    CatalogObject relation(Name name) {
+        return permitted(new Names(context).relation(name).orElseThrow(() -> missing(name)));
+    }
+
+    private CatalogObject relation(Name name, ObjectKind kind) {
+        CatalogObject found = relation(name);
+        if (found.kind() != kind) {
+            throw Names.wrongKind(found, kind);
+        }
         return found;
     }
 
     TableDef table(Name name) {
-        return findTable(name).orElseThrow(() -> findView(name).isPresent() ? wrongKind(name, "table") : missing(name));
+        return tableOf(relation(name, ObjectKind.TABLE));
     }
 
     ViewDef view(Name name) {
-        return findView(name)
-                .orElseThrow(() -> findTable(name).isPresent() ? wrongKind(name, "materialized view") : missing(name));
+        return catalog.viewOfRelation(
+                        relation(name, ObjectKind.MATERIALIZED_VIEW).id())
+                .orElseThrow();
     }
 
-    static boolean isInViewSchema(Name name) {
-        return name.schema() == null || name.schema().equals(Catalog.PUBLIC);
+    private TableDef tableOf(CatalogObject found) {
+        TableDef table =
+                catalog.table(found.qualifiedName().schema(), found.name()).orElseThrow();
+        context.namedTables.put(table.id(), table);
+        return table;
     }
 
     /** The places of the named columns, or with no names of all the table's. */
@@ -173,21 +223,19 @@ final class Relations {
         }
     }
 
-    private <T> T permitted(T relation, long id, String description) {
-        if (!context.environment.mayName().test(id)) {
-            throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + description);
+    private CatalogObject permitted(CatalogObject relation) {
+        if (!context.environment.mayName(relation.id())) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied for " + relation.kind() + " " + relation.name());
         }
         return relation;
-    }
-
-    private static SqlException wrongKind(Name name, String wanted) {
-        return new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a " + wanted);
     }
 
     private SqlException missing(Name name) {
         String hint = catalog.sources().stream()
                 .flatMap(source -> catalog.table(source, name.name()).stream())
-                .filter(table -> context.environment.mayName().test(table.id()))
+                .filter(table -> context.environment.mayName(table.id()))
                 .map(table -> "There is a table " + table.qualifiedName() + ".")
                 .findFirst()
                 .orElse(null);

@@ -10,11 +10,9 @@ import io.freshet.plan.ColumnUse;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.sql.ast.Name;
-import io.freshet.sql.ast.Parsed;
-import io.freshet.sql.ast.Query;
-import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
@@ -69,6 +67,26 @@ public final class Replanner {
     }
 
     /**
+     * The change that gives a PostgreSQL source these tables, and plans again the views that they no longer suit.
+     *
+     * @param lost the identities of tables, columns and labels that can't be told from others
+     */
+    public static CatalogChange.FollowTables follow(
+            Catalog catalog,
+            SourceDef source,
+            long revision,
+            List<TableDef> tables,
+            Set<Long> lost,
+            LongSupplier newIds) {
+        return new CatalogChange.FollowTables(
+                source.id(),
+                revision,
+                tables,
+                replan(catalog.withTables(source.name(), tables, lost), source.name(), lost, newIds),
+                lost.stream().sorted().toList());
+    }
+
+    /**
      * The new definitions of those of a source's views that need one.
      *
      * @param catalog has the new tables, and still the old views
@@ -106,6 +124,10 @@ public final class Replanner {
         if (!first.isOfThisDialect()) {
             return replanner.changesTo(views);
         }
+        if (OutdatedViews.holdsReplacedQueries(first, OutdatedViews.editionsIn(catalog))) {
+            return new Replanner(catalog, view -> view.id() == first.id(), "can't follow what it uses", check, newIds)
+                    .changesTo(catalog.views());
+        }
         if (new KnownEnums(catalog).hasChangedCast(first)) {
             Replanner forCasts = new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds);
             return forCasts.nextOf(first).plan().equals(first.plan()) ? List.of() : forCasts.changesTo(catalog.views());
@@ -114,14 +136,34 @@ public final class Replanner {
                 .toList();
     }
 
+    /** New definitions of the views whose plans hold a plain view's or function's query, which this catalog has replaced. */
+    static List<ViewDef> usersOf(long edition, Catalog catalog, LongSupplier newIds) {
+        Replanner replanner = new Replanner(
+                catalog,
+                view -> view.words().editions().contains(edition),
+                "can't follow the new definition",
+                _ -> {},
+                newIds);
+        List<ViewDef> planned = Lists.map(replanner.changesTo(catalog.views()), CatalogChange.Replanned::view);
+        for (ViewDef view : planned) {
+            if (view.failure() != null
+                    && catalog.viewOfRelation(view.relation()).orElseThrow().failure() == null) {
+                throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, view.failure());
+            }
+        }
+        return planned;
+    }
+
     /** New definitions of the views that can't tell which of a source's tables they read, over those that have the names now. */
     static List<ViewDef> reattach(Catalog catalog, String source, LongSupplier newIds) {
         Predicate<Reference> isFound = written -> written.lost() != null
                 && written.schema().equals(source)
-                && References.tableOf(written, catalog).isPresent();
+                && written.tableIn(catalog).isPresent();
         Replanner replanner = new Replanner(
                 catalog,
-                view -> view.failure() != null && view.meanings().stream().anyMatch(isFound),
+                view -> view.failure() != null
+                        && (view.meanings().stream().anyMatch(isFound)
+                                || view.words().inlined().findAny().isPresent()),
                 FOR_POSTGRES,
                 _ -> {},
                 newIds);
@@ -243,12 +285,17 @@ public final class Replanner {
         for (List<Reference> reading : LostMeanings.readings(view)) {
             try {
                 List<Reference> meanings = new KnownEnums(catalog)
-                        .withPresentIds(References.toldApart(reading, view.plan(), catalog), view, this::nextOf);
+                        .withPresentIds(
+                                References.toldApart(reading, view.plan(), catalog),
+                                view.plan(),
+                                view.sources(),
+                                this::nextOf);
                 Databases databases = new Databases(catalog, KnownEnums.in(meanings));
-                bound.add(Context.bind(environment, List.of(), 0, databases, context -> {
-                    leniency.accept(context.deadBranches);
-                    return bind(view, meanings, context, leniency);
-                }));
+                bound.add(Context.bind(
+                        environment, List.of(), 0, databases, new Inlining(environment.role(), false), context -> {
+                            leniency.accept(context.deadBranches);
+                            return bind(view, meanings, context, leniency);
+                        }));
             } catch (SqlException e) {
                 refusals.add(e);
             }
@@ -260,16 +307,16 @@ public final class Replanner {
     }
 
     private ViewDef bind(ViewDef view, List<Reference> meanings, Context context, Consumer<DeadBranches> leniency) {
-        References references = new References(context, meanings, this::nextOf, false);
+        References references = new References(context, meanings, this::nextOf, References.Purpose.REPLANNING);
         ViewDef bound = define(view, references, context);
         context.deadBranches.requireNoneMissedBy(bound.plan(), view.plan());
         references.requireNoneMissedBy(bound.plan());
         check.accept(bound);
         if (references.lacksColumns() && !bound.plan().find(Plan.Window.class).isEmpty()) {
             Databases databases = new Databases(catalog, KnownEnums.in(meanings));
-            Context.bind(context.environment, List.of(), 0, databases, again -> {
+            Context.bind(context.environment, List.of(), 0, databases, context.inlining, again -> {
                         leniency.accept(again.deadBranches);
-                        References trial = new References(again, meanings, this::nextOf, true);
+                        References trial = new References(again, meanings, this::nextOf, References.Purpose.TRIAL);
                         return trial.orderedByAbsent(define(view, trial, again).plan());
                     })
                     .ifPresent(error -> lostOrders.put(bound.id(), error));
@@ -279,19 +326,13 @@ public final class Replanner {
 
     private static ViewDef define(ViewDef view, References references, Context context) {
         context.references = references;
-        Statement.CreateView create = new Statement.CreateView(
-                new Name(null, view.name()),
-                true,
-                false,
-                Lists.map(view.columns(), ColumnDef::name),
-                queryOf(view),
-                view.sql());
-        return new DefinitionBinder(context).view(create);
-    }
-
-    private static Query queryOf(ViewDef view) {
-        Parsed parsed =
-                Parser.parse("CREATE MATERIALIZED VIEW v AS " + view.sql()).getFirst();
-        return ((Statement.CreateView) parsed.statement()).query();
+        context.text = new BoundText(view.words());
+        return new DefinitionBinder(context)
+                .query(
+                        Parser.parseStored(view.sql()).query(),
+                        view.sql(),
+                        Lists.map(view.columns(), ColumnDef::name),
+                        context.catalog().rights().ownerOf(view.relation()))
+                .of(view.relation(), view.storedName(), view.qualifiedName());
     }
 }

@@ -4,6 +4,8 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Premise;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -16,7 +18,6 @@ import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 
 /** Checks a statement about a source against the catalog. What it needs of the servers is the gateway's to ask. */
 final class SourceBinder {
@@ -29,6 +30,7 @@ final class SourceBinder {
     }
 
     Bound bind(SourceStatement statement) {
+        new Names(context).requireSuperuser("change a source");
         String name = statement.name();
         if (statement.action() instanceof SourceStatement.Create create) {
             return create(statement, create.ifNotExists());
@@ -52,19 +54,15 @@ final class SourceBinder {
         List<CatalogChange> changes = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         if (statement.action() instanceof SourceStatement.Drop drop) {
-            List<ViewDef> readers = catalog.views().stream()
-                    .filter(view -> drop.cascade() && view.sources().contains(name))
-                    .toList();
             if (drop.cascade()) {
-                context.premises.add(new Premise.KnowsDependents());
+                Cascade cascade = new Cascade(context);
+                cascade.reach(
+                        view -> view.sources().contains(name),
+                        input -> input.schema().equals(name));
+                cascade.reachDependents();
+                changes.addAll(cascade.changes());
+                notices.addAll(cascade.notices);
             }
-            readers.forEach(view -> notices.add(new DefinitionBinder(context).cascadesTo(view)));
-            changes.addAll(new DefinitionBinder(context)
-                    .giveUpReplacements(
-                            view -> drop.cascade() && view.sources().contains(name),
-                            readers.stream().map(ViewDef::id).collect(Collectors.toSet()),
-                            notices));
-            readers.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
             changes.add(new CatalogChange.DropSource(source.id()));
             catalog.apply(changes);
         }
@@ -75,7 +73,20 @@ final class SourceBinder {
     private Bound reattach(SourceStatement statement) {
         List<CatalogChange> changes = new ArrayList<>();
         List<String> notices = new ArrayList<>();
-        for (ViewDef view : Replanner.reattach(catalog, statement.name(), context.environment.newIds())) {
+        for (InlinedDef each : catalog.inlined()) {
+            InlinedQuery query = each.query()
+                    .mapReferences(input -> input.schema().equals(statement.name())
+                                    && input.tableIn(catalog).isPresent()
+                            ? input.reattached()
+                            : input);
+            if (!query.equals(each.query())) {
+                context.readDefinition(each.id(), each.name().toString());
+                changes.add(new CatalogChange.DefineInlined(each.with(each.name(), query)));
+                notices.add(catalog.object(each.id()).orElseThrow() + " is reattached");
+            }
+        }
+        for (ViewDef view :
+                Replanner.reattach(catalog.apply(changes), statement.name(), context.environment.newIds())) {
             changes.add(new DefinitionBinder(context).replanning(view));
             notices.add(
                     Objects.requireNonNullElse(view.failure(), "materialized view " + view.name() + " is reattached"));

@@ -1,18 +1,24 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.FilteredScan;
+import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.Wording;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.ObjectStatement;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.SourceStatement;
@@ -64,14 +70,16 @@ public final class StatementBinder {
             case Statement.AlterTable alter -> new AlterationBinder(context).bind(alter);
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
             case Statement.CreateIndex create -> new IndexBinder(context).create(create);
-            case Statement.DropIndex drop -> new IndexBinder(context).drop(drop);
+            case Statement.CreatePlainView create -> new InlinedBinder(context).view(create);
+            case Statement.CreateFunction create -> new InlinedBinder(context).function(create);
+            case Statement.Refresh(Name view) -> new Bound.Refresh(new Relations(context).view(view));
             case Statement.ExplainView(Name view) -> new Bound.ExplainView(new Relations(context).view(view));
             case Statement.ExplainQuery explain ->
                 new Bound.ExplainQuery((Bound.Select) rows(explain.query()), explain.analyze());
             case Statement.ExplainCreate(Statement.CreateView create) ->
-                new Bound.ExplainCreate(new DefinitionBinder(context).view(create));
-            case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
-            case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);
+                new Bound.ExplainCreate(new DefinitionBinder(context).imagined(create));
+            case Statement.CreateSchema create -> new ObjectBinder(context).createSchema(create);
+            case ObjectStatement general -> new ObjectBinder(context).bind(general);
             case SourceStatement source -> new SourceBinder(context).bind(source);
             case Access access -> new AccessBinder(context).bind(access);
             case Statement.CopyIn copy -> {
@@ -108,14 +116,20 @@ public final class StatementBinder {
         }
         Plan plan = FailingConstants.checked(
                 selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan(), context.catalog());
+        if (!context.inlining.views.isEmpty()) {
+            plan = FilteredScan.of(plan).map(FilteredScan::toPlan).orElse(plan);
+        }
         List<ColumnDef> columns = Lists.map(selection.fields(), Field::toColumn);
         return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
     }
 
     private Bound.Subscribe subscribe(Statement.Subscribe subscribe) {
         Relations relations = new Relations(context);
-        ViewDef view = relations.view(subscribe.view());
-        Input input = relations.scan(view);
+        ViewDef view = relations.relation(subscribe.view()).kind() == ObjectKind.VIEW
+                ? null
+                : relations.view(subscribe.view());
+        Input input =
+                view == null ? relations.scan(subscribe.view(), false, Wording.Use.RELATION) : relations.scan(view);
         Scope scope = Scope.root(Clause.WHERE);
         Expr filter =
                 new ExpressionBinder(context, scope.seeing(input.names())).condition(subscribe.where(), Clause.WHERE);
@@ -129,8 +143,29 @@ public final class StatementBinder {
             throw SqlException.unsupported("a subquery or now() in SUBSCRIBE");
         }
         List<Expr.Column> row = input.rel().columns();
+        Expr condition = Exprs.replaceColumns(filter, c -> new Expr.Column(row.indexOf(c), c.type()));
+        if (view != null) {
+            return new Bound.Subscribe(view, condition, after, null);
+        }
+        FilteredScan rows = FilteredScan.of(input.rel()
+                        .keep(row.subList(0, input.names().fields().size()))
+                        .toPlan())
+                .filter(found -> !Exprs.usesNow(found.filter())
+                        && found.outputs().stream().noneMatch(Exprs::usesNow))
+                .map(found -> found.where(condition))
+                .orElse(null);
+        if (rows == null || !(rows.scan() instanceof Plan.ViewScan scan)) {
+            throw new SqlError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "view \"" + subscribe.view() + "\" can only be queried with SELECT",
+                            "To be subscribed to or read over HTTP, a plain view must only filter and project one materialized view, without now().")
+                    .toException();
+        }
         return new Bound.Subscribe(
-                view, Exprs.replaceColumns(filter, c -> new Expr.Column(row.indexOf(c), c.type())), after);
+                context.catalog().view(scan.viewId()).orElseThrow(),
+                rows.filter(),
+                after,
+                new Bound.Shown(Lists.map(input.names().fields(), Field::toColumn), rows));
     }
 
     private Bound truncate(List<Name> names) {

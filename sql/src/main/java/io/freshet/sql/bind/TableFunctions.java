@@ -10,6 +10,7 @@ import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
@@ -55,6 +56,16 @@ final class TableFunctions {
             List<ColumnDef> columns = function.get().columns();
             Plan scan = new Plan.SystemScan(schema, name.name(), arguments, ColumnDef.types(columns));
             return new Relations(context).input(null, name.name(), scan, columns);
+        }
+        FunctionCalls made = new FunctionCalls(context, scope);
+        if ((name.schema() != null
+                        || made.isKnown(name)
+                        || SetFunctions.outputs(name.name()).isEmpty())
+                && made.candidates(name).stream().anyMatch(InlinedDef.Function::returnsSet)) {
+            Optional<Input> given = made.rows(call, expressions.bindAll(call.arguments()));
+            if (given.isPresent()) {
+                return given.get();
+            }
         }
         List<SetFunctions.Output> outputs =
                 schema.equals(Relations.SYSTEM_SCHEMA) ? SetFunctions.outputs(name.name()) : List.of();

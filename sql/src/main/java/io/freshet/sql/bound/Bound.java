@@ -5,6 +5,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.FilteredScan;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
 import io.freshet.plan.SortKey;
@@ -40,18 +41,34 @@ public sealed interface Bound {
      *
      * @param filter a condition on the view's row; the literal TRUE for none. See {@link io.freshet.plan.RowFilter}.
      * @param after a text that reads no column: the frontier to resume from
+     * @param shown null unless it is to a plain view
      */
-    record Subscribe(ViewDef view, Expr filter, @Nullable Expr after) implements Rows {
+    record Subscribe(
+            ViewDef view,
+            Expr filter,
+            @Nullable Expr after,
+            @Nullable Shown shown) implements Rows {
+        /** Those of the rows that the client gets. */
+        public List<ColumnDef> rowColumns() {
+            return shown == null ? view.columns() : shown.columns;
+        }
+
         /** The frontier, the diff, and the view's columns. */
         @Override
         public List<ColumnDef> columns() {
             List<ColumnDef> columns = new ArrayList<>();
             columns.add(ColumnDef.of("frontier", SqlType.TEXT));
             columns.add(ColumnDef.of("diff", SqlType.INT8));
-            view.columns().forEach(column -> columns.add(ColumnDef.of(column.name(), column.type())));
+            rowColumns().forEach(column -> columns.add(ColumnDef.of(column.name(), column.type())));
             return columns;
         }
     }
+
+    /** What a plain view shows of the materialized view under it. */
+    record Shown(List<ColumnDef> columns, FilteredScan rows) {}
+
+    /** REFRESH, which only waits for the view to be fresh. */
+    record Refresh(ViewDef view) implements Bound {}
 
     /** EXPLAIN, which gives lines of text. */
     sealed interface Explain extends Bound {

@@ -10,4 +10,8 @@ import java.util.List;
  * @param afterFirstRow how much of the other rows PostgreSQL has computed when it has given a query's first
  */
 public record Prepared(
-        Bound statement, List<SqlType> parameterTypes, List<SessionCall> sessionCalls, Computed afterFirstRow) {}
+        Bound statement,
+        List<SqlType> parameterTypes,
+        List<SessionCall> sessionCalls,
+        Computed afterFirstRow,
+        Lookups lookups) {}

@@ -42,14 +42,34 @@ public final class Rel {
         this.free = ColumnIds.usedBy(step.expressions());
         inputs.forEach(input -> input.columns.forEach(column -> free.clear(column.index())));
         inputs.forEach(input -> free.or(input.free));
-        long operators = 1 + inputs.stream().mapToLong(input -> input.size).sum();
-        this.depth = 1 + inputs.stream().mapToInt(input -> input.depth).max().orElse(0);
+        Plan own = step instanceof Step.Leaf(Plan plan) ? plan : null;
+        long operators = (own == null ? 1 : sizeOf(own))
+                + inputs.stream().mapToLong(input -> input.size).sum();
+        this.depth = (own == null ? 1 : depthOf(own))
+                + inputs.stream().mapToInt(input -> input.depth).max().orElse(0);
         if (operators > MAX_SIZE || depth > MAX_DEPTH) {
             throw new SqlException(
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "query needs more than " + MAX_SIZE + " operators, or more than " + MAX_DEPTH + " levels of them");
         }
         this.size = (int) operators;
+    }
+
+    /** A leaf is more than a scan if it stands for a plain view. */
+    private static long sizeOf(Plan plan) {
+        long size = 1;
+        for (Plan input : plan.inputs()) {
+            size += sizeOf(input);
+        }
+        return size;
+    }
+
+    private static int depthOf(Plan plan) {
+        int deepest = 0;
+        for (Plan input : plan.inputs()) {
+            deepest = Math.max(deepest, depthOf(input));
+        }
+        return 1 + deepest;
     }
 
     static Rel of(Step step, List<Column> columns) {

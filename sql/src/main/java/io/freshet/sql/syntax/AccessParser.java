@@ -2,13 +2,15 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.ObjectKind;
 import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.ObjectStatement;
 import io.freshet.sql.syntax.Token.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 
 /** CREATE, ALTER and DROP ROLE, GRANT and REVOKE. */
 final class AccessParser {
@@ -21,6 +23,7 @@ final class AccessParser {
     boolean seesStatement() {
         return in.sees("grant")
                 || in.sees("revoke")
+                || in.sees("alter", "default", "privileges")
                 || ((in.sees("create") || in.sees("alter") || in.sees("drop"))
                         && (in.peek(1).is("role") || in.peek(1).is("user")));
     }
@@ -29,6 +32,9 @@ final class AccessParser {
         String verb = in.next().syntax();
         if (verb.equals("grant") || verb.equals("revoke")) {
             return grantOrRevoke(verb.equals("grant"));
+        }
+        if (in.accept("default", "privileges")) {
+            return defaults();
         }
         boolean user = in.next().is("user");
         if (verb.equals("drop")) {
@@ -81,7 +87,7 @@ final class AccessParser {
             return entry(grant, words);
         }
         List<Privilege> privileges = all
-                ? List.of(Privilege.values())
+                ? Privilege.ON_RELATIONS
                 : words.stream().map(AccessParser::privilege).toList();
         if (in.accept("all", "tables", "in", "schema")) {
             List<String> schemas = in.commaList(in::name);
@@ -92,21 +98,52 @@ final class AccessParser {
         return new Access.Privileges(grant, privileges, relations, List.of(), grantees(grant));
     }
 
-    /** Guides written for PostgreSQL grant what every role here has already. That is harmless, but it can't be revoked. */
+    /** @param words none for ALL */
     private Access entry(boolean grant, List<String> words) {
-        boolean schema = in.next().is("schema");
-        if (!grant || !words.equals(List.of(schema ? "usage" : "connect"))) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "privileges on a schema or database can't be changed: every role may connect and use every schema");
+        ObjectKind kind = in.next().is("schema") ? ObjectKind.SCHEMA : ObjectKind.DATABASE;
+        List<Privilege> privileges = new ArrayList<>();
+        for (String word :
+                !words.isEmpty() ? words : List.of("create", kind == ObjectKind.SCHEMA ? "usage" : "connect")) {
+            if (word.equals("create") || (word.equals("usage") && kind == ObjectKind.SCHEMA)) {
+                privileges.add(word.equals("create") ? Privilege.CREATE : Privilege.USAGE);
+            } else if (!word.equals("connect") || kind == ObjectKind.SCHEMA) {
+                throw SqlException.unsupported("the privilege " + word.toUpperCase(Locale.ROOT) + " on a " + kind);
+            } else if (!grant) {
+                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "CONNECT can't be revoked: use NOLOGIN");
+            }
         }
-        List<String> names = in.commaList(in::name);
-        return new Access.Privileges(true, List.of(), List.of(), schema ? names : List.of(), grantees(true));
+        return new Access.OnObjects(
+                grant,
+                privileges,
+                in.commaList(() -> new ObjectStatement.Target(kind, new Name(null, in.name()), null)),
+                grantees(grant));
+    }
+
+    private Access defaults() {
+        List<String> owners = List.of(Access.CURRENT_USER);
+        List<String> schemas = List.of();
+        while (!in.sees("grant") && !in.sees("revoke")) {
+            if (in.accept("for", "role") || in.accept("for", "user")) {
+                owners = in.commaList(in::role);
+            } else {
+                in.expect("in", "schema");
+                schemas = in.commaList(in::name);
+            }
+        }
+        boolean grant = in.next().is("grant");
+        List<Privilege> privileges =
+                in.accept("all") ? Privilege.ON_RELATIONS : in.commaList(() -> privilege(in.label()));
+        in.accept("privileges");
+        in.expect("on");
+        if (!in.accept("tables")) {
+            throw SqlException.unsupported("a default privilege on " + in.label());
+        }
+        return new Access.Defaults(owners, schemas, grant, privileges, grantees(grant));
     }
 
     private List<String> grantees(boolean grant) {
         in.expect(grant ? "to" : "from");
-        List<String> roles = in.commaList(in::name);
+        List<String> roles = in.commaList(in::role);
         in.refuse("with", "grant", "option");
         in.refuse("with", "admin", "option");
         if (!grant) {
@@ -116,7 +153,7 @@ final class AccessParser {
     }
 
     private static Privilege privilege(String word) {
-        return Stream.of(Privilege.values())
+        return Privilege.ON_RELATIONS.stream()
                 .filter(privilege -> privilege.name().equalsIgnoreCase(word))
                 .findFirst()
                 .orElseThrow(() -> SqlException.unsupported("the privilege " + word.toUpperCase(Locale.ROOT)));

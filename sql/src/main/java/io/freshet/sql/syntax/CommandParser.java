@@ -2,6 +2,7 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.function.Identifiers;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
@@ -128,6 +129,10 @@ final class CommandParser {
         String name = in.accept("names") ? "client_encoding" : in.accept("schema") ? "search_path" : setting();
         if (!in.acceptAny("to", "=") && !special) {
             throw in.syntaxError();
+        }
+        if (name.equals("search_path") && !in.sees("default")) {
+            return new Command.SetSetting(
+                    name, String.join(", ", in.commaList(() -> Identifiers.quote(valueItem()))), local);
         }
         return new Command.SetSetting(name, value(), local);
     }

@@ -3,6 +3,7 @@ package io.freshet.sql.syntax;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.IndexDef;
+import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Query;
@@ -34,28 +35,25 @@ final class DefinitionParser {
             return index();
         } else if (in.accept("schema")) {
             boolean ifNotExists = ifNotExists();
-            return new Statement.CreateSchema(in.name(), ifNotExists);
-        } else if (in.sees("view")) {
-            throw SqlException.unsupported("CREATE VIEW without MATERIALIZED");
+            String name = in.sees("authorization") ? null : in.name();
+            return new Statement.CreateSchema(
+                    name, ifNotExists, in.accept("authorization") ? in.role() : Access.CURRENT_USER);
         }
-        throw unsupportedObject(in.accept("or", "replace") ? "CREATE OR REPLACE" : "CREATE");
+        boolean orReplace = in.accept("or", "replace");
+        if (in.accept("view")) {
+            return plainView(orReplace);
+        } else if (in.accept("function")) {
+            return new FunctionParser(in, queries).create(orReplace);
+        }
+        throw unsupportedObject(orReplace ? "CREATE OR REPLACE" : "CREATE");
     }
 
-    Statement drop() {
-        if (in.accept("index")) {
-            in.accept("concurrently");
-            boolean ifExists = in.accept("if", "exists");
-            List<Name> names = in.commaList(in::qualifiedName);
-            in.acceptAny("restrict", "cascade");
-            return new Statement.DropIndex(names, ifExists);
-        }
-        boolean views = in.accept("materialized", "view");
-        if (!views && !in.accept("table")) {
-            throw unsupportedObject("DROP");
-        }
-        boolean ifExists = in.accept("if", "exists");
-        List<Name> names = in.commaList(in::qualifiedName);
-        return new Statement.Drop(views, names, ifExists, cascade());
+    Statement refresh() {
+        in.expect("materialized", "view");
+        in.accept("concurrently");
+        Name view = in.qualifiedName();
+        withData();
+        return new Statement.Refresh(view);
     }
 
     Statement alter() {
@@ -93,7 +91,7 @@ final class DefinitionParser {
         return !in.accept("restrict") && in.accept("cascade");
     }
 
-    private SqlException unsupportedObject(String verb) {
+    SqlException unsupportedObject(String verb) {
         String object = in.label();
         if (object.equals("materialized") || object.equals("unique") || object.startsWith("temp")) {
             object += " " + in.label();
@@ -142,11 +140,44 @@ final class DefinitionParser {
         List<String> columns = in.optionalNames();
         in.expect("as");
         Token first = in.peek();
+        in.startStoredText();
         Query query = queries.query();
         String text = in.textSince(first);
+        withData();
+        return new Statement.CreateView(name, orReplace, ifNotExists, columns, query, text);
+    }
+
+    private void withData() {
         in.refuse("with", "no", "data");
         in.accept("with", "data");
-        return new Statement.CreateView(name, orReplace, ifNotExists, columns, query, text);
+    }
+
+    private Statement plainView(boolean orReplace) {
+        Name name = in.qualifiedName();
+        List<String> columns = in.optionalNames();
+        boolean asInvoker =
+                in.accept("with") && in.parenthesizedList(this::viewOption).contains(true);
+        in.expect("as");
+        Token first = in.peek();
+        queries.query();
+        if (in.sees("with")) {
+            throw SqlException.unsupported("WITH CHECK OPTION");
+        }
+        return new Statement.CreatePlainView(name, orReplace, columns, asInvoker, in.textSince(first));
+    }
+
+    /** Whether it turns {@code security_invoker} on. Every view is a security barrier. */
+    private boolean viewOption() {
+        String option = in.label();
+        String value = in.accept("=") ? in.next().text().toLowerCase(Locale.ROOT) : "on";
+        if (!option.matches("security_(invoker|barrier)")) {
+            throw SqlException.unsupported("the view option " + option);
+        }
+        if (!value.matches("on|true|yes|1|off|false|no|0")) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "invalid value for boolean option \"" + option + "\": " + value);
+        }
+        return option.equals("security_invoker") && value.matches("on|true|yes|1");
     }
 
     private Statement table() {

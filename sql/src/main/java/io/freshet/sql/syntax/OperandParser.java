@@ -96,7 +96,7 @@ final class OperandParser {
             parts.add(in.label());
         }
         if (in.sees("(")) {
-            return calls.call(Tokens.toName(parts), function && first.kind() == Kind.WORD);
+            return calls.call(in.toName(parts, first), function && first.kind() == Kind.WORD);
         }
         return new Expression.ColumnName(parts.subList(0, parts.size() - 1), parts.getLast());
     }

@@ -23,7 +23,6 @@ public final class Parser {
             "call",
             "checkpoint",
             "cluster",
-            "comment",
             "do",
             "import",
             "listen",
@@ -31,8 +30,6 @@ public final class Parser {
             "lock",
             "merge",
             "notify",
-            "reassign",
-            "refresh",
             "reindex",
             "security",
             "unlisten",
@@ -58,6 +55,19 @@ public final class Parser {
 
     public static List<Parsed> parse(String text) {
         return new Parser(text).statements();
+    }
+
+    /** A stored query, and how deeply it nests. */
+    public record Stored(Query query, int depth) {}
+
+    public static Stored parseStored(String text) {
+        Parser parser = new Parser(text);
+        Statement statement = parser.statement();
+        parser.in.accept(";");
+        if (!(statement instanceof Statement.Select(Query query)) || !parser.in.sees(Kind.END)) {
+            throw SqlException.unsupported("a function whose body is anything but one query");
+        }
+        return new Stored(query, parser.in.deepest());
     }
 
     public static int countTokens(String text) {
@@ -100,6 +110,11 @@ public final class Parser {
             in.refuse(keyword);
         }
         SourceParser sources = new SourceParser(in);
+        ObjectParser objects = new ObjectParser(in, commands, new FunctionParser(in, queries));
+        Statement general = objects.statement();
+        if (general != null) {
+            return general;
+        }
         if (sources.seesStatement()) {
             return sources.statement();
         }
@@ -130,7 +145,11 @@ public final class Parser {
             case "create" -> definitions::create;
             case "explain" -> this::explain;
             case "alter" -> definitions::alter;
-            case "drop" -> definitions::drop;
+            case "drop" ->
+                () -> {
+                    throw definitions.unsupportedObject("DROP");
+                };
+            case "refresh" -> definitions::refresh;
 
             default -> null;
         };

@@ -2,6 +2,7 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayDeque;
@@ -25,6 +26,8 @@ final class Tokens {
     private int @Nullable [] closers;
     private int at;
     private int depth;
+    private int deepest;
+    private int origin;
     private int parameters;
 
     Tokens(String text) {
@@ -116,15 +119,40 @@ final class Tokens {
         return next().text();
     }
 
+    String role() {
+        refuse("session_user");
+        return acceptAny("current_user", "current_role") ? Access.CURRENT_USER : name();
+    }
+
+    /** The places of names count from the next token. */
+    void startStoredText() {
+        origin = peek().start();
+    }
+
+    /** What the parser gives. If that is null, it has taken no token. */
+    <T> @Nullable T attempt(Supplier<@Nullable T> parser) {
+        int before = at;
+        T parsed = parser.get();
+        at = parsed == null ? before : at;
+        return parsed;
+    }
+
+    /** The deepest that it has nested. */
+    int deepest() {
+        return deepest;
+    }
+
     Name qualifiedName() {
+        Token first = peek();
         List<String> parts = new ArrayList<>(List.of(name()));
         while (accept(".")) {
             parts.add(label());
         }
-        return toName(parts);
+        return toName(parts, first);
     }
 
-    static Name toName(List<String> parts) {
+    /** The name that has just been read, from this token on. */
+    Name toName(List<String> parts, Token first) {
         if (parts.size() > 3) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
@@ -133,7 +161,11 @@ final class Tokens {
         if (parts.size() == 3 && !parts.getFirst().equals("freshet")) {
             throw SqlException.unsupported("the cross-database reference " + String.join(".", parts));
         }
-        return new Name(parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast());
+        return new Name(
+                parts.size() == 1 ? null : parts.get(parts.size() - 2),
+                parts.getLast(),
+                first.start() - origin,
+                tokens.get(at - 1).end() - origin);
     }
 
     /** An integer with an optional sign. */
@@ -231,6 +263,7 @@ final class Tokens {
     int enter(int levels) {
         int before = depth;
         depth += levels;
+        deepest = Math.max(deepest, depth);
         if (depth > MAX_DEPTH) {
             throw new SqlException(
                     SqlState.STATEMENT_TOO_COMPLEX, "statement is nested more than " + MAX_DEPTH + " levels deep");

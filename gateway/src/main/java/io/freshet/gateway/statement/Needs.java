@@ -5,19 +5,29 @@ import io.freshet.expr.Exprs;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
+import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
 import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Lookups;
+import io.freshet.sql.bound.Prepared;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A privilege that a statement needs. As in PostgreSQL, a write that reads its table's columns needs SELECT too. */
-record Need(Privilege privilege, long relation) {
-    static Stream<Need> of(Bound statement) {
+/** Finds the privileges that a statement needs. As in PostgreSQL, a write that reads its table's columns needs SELECT too. */
+record Needs(Lookups lookups) {
+    static List<Need> all(Prepared prepared) {
+        return Stream.concat(
+                        prepared.lookups().needs().stream(), new Needs(prepared.lookups()).of(prepared.statement()))
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Need> of(Bound statement) {
         return switch (statement) {
             case Bound.Select select -> of(select.plan());
-            case Bound.Subscribe subscribe ->
-                Stream.of(new Need(Privilege.SELECT, subscribe.view().id()));
-            case Bound.Modify modify -> modify.writes().stream().flatMap(Need::of);
+            case Bound.Subscribe subscribe -> of(subscribe.view().scan());
+            case Bound.Refresh(ViewDef view) -> of(view.scan());
+            case Bound.Modify modify -> modify.writes().stream().flatMap(this::of);
             case Bound.ModifyEach modify -> Stream.concat(of(modify.rows()), of(modify.write()));
             case Bound.CopyIn copy ->
                 Stream.of(new Need(Privilege.INSERT, copy.table().id()));
@@ -26,20 +36,16 @@ record Need(Privilege privilege, long relation) {
             case Bound.ExplainCreate(ViewDef view) -> of(view.plan());
             case Bound.CopyOut copy -> of(copy.rows());
             case Bound.DeclareCursor cursor -> of(cursor.rows());
-            // Only a superuser gets as far as planning one.
+            // Binding has checked these.
             case Bound.Define _, Bound.ManageSource _ -> Stream.empty();
         };
     }
 
-    private static Stream<Need> of(Plan plan) {
-        return Stream.concat(
-                        plan.find(Plan.ViewScan.class).stream().map(Plan.ViewScan::viewId),
-                        plan.find(Plan.TableScan.class).stream()
-                                .map(scan -> scan.table().id()))
-                .map(relation -> new Need(Privilege.SELECT, relation));
+    private Stream<Need> of(Plan plan) {
+        return lookups.needsOf(plan);
     }
 
-    private static Stream<Need> of(Write write) {
+    private Stream<Need> of(Write write) {
         return privileges(write)
                 .map(privilege -> new Need(privilege, write.table().id()));
     }

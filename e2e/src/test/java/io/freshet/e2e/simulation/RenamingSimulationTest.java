@@ -1,0 +1,150 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.gateway.cluster.ViewRenewal;
+import io.freshet.gateway.statement.Statements;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A name that passes to another view does so at one moment, for every reader and subscriber. */
+class RenamingSimulationTest {
+    private static final String RENAME = "ALTER MATERIALIZED VIEW %s RENAME TO %s; ";
+    private static final String SWAP =
+            RENAME.formatted("live", "spare") + RENAME.formatted("next", "live") + RENAME.formatted("spare", "next");
+
+    private final Scenario scenario = new Scenario(1);
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways;
+    private final SqlClient one;
+    private final SqlClient two;
+
+    RenamingSimulationTest() {
+        scenario.loaded = false;
+        gateways = new SqlGateways(scenario);
+        one = SqlClient.patient(sim, gateways, "gateway-1");
+        two = SqlClient.patient(sim, gateways, "gateway-2");
+        succeed(one, """
+                CREATE TABLE a.item (n int PRIMARY KEY); INSERT INTO a.item VALUES (1);
+                CREATE MATERIALIZED VIEW live AS SELECT sum(n) AS n FROM a.item;
+                CREATE MATERIALIZED VIEW next AS SELECT -sum(n) AS n FROM a.item;
+                CREATE MATERIALIZED VIEW above AS TABLE live; CREATE VIEW plain AS TABLE live""");
+        succeed(two, "SELECT * FROM live, next, above");
+    }
+
+    @Test
+    void aSwapComputesNothingAgainAndDependentsKeepTheirInputs() {
+        long next = gateways.catalog().view("next").orElseThrow().id();
+        succeed(one, SWAP);
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+
+        assertThat(gateways.catalog().view("live").orElseThrow().id()).isEqualTo(next);
+        assertThat(succeed(two, "SELECT concat_ws(' ', live.n, above.n, plain.n) FROM live, above, plain"))
+                .isEqualTo("-3 3 3");
+        succeed(one, "CREATE OR REPLACE MATERIALIZED VIEW next AS SELECT count(*) AS n FROM a.item");
+        assertThat(succeed(two, "TABLE above")).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        live  | ALTER TABLE live RENAME TO old; ALTER TABLE next RENAME TO live
+        live  | DROP MATERIALIZED VIEW live CASCADE; ALTER TABLE next RENAME TO live
+        live  | ALTER TABLE live RENAME TO old; CREATE MATERIALIZED VIEW live AS TABLE next
+        live  | DROP MATERIALIZED VIEW live CASCADE; CREATE VIEW live AS TABLE next
+        plain | CREATE OR REPLACE VIEW plain AS TABLE next
+        plain | DROP VIEW plain; CREATE VIEW plain AS TABLE next
+        """)
+    void aFrontierOfWhatTheNameMeantBeforeIsNotResumed(String name, String change) {
+        String before = succeed(two, "TABLE " + name + "; SHOW freshet.frontier");
+        assertThat(resume(name, before)).isNull();
+        succeed(one, change);
+        assertThat(succeed(two, "TABLE " + name)).isEqualTo("-1");
+        assertThat(resume(name, before)).isEqualTo("72000");
+
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+        String commit = succeed(one, "SHOW freshet.last_commit");
+        String after =
+                succeed(two, "SET freshet.min_frontier = '" + commit + "'; TABLE " + name + "; SHOW freshet.frontier");
+        assertThat(resume(name, after)).isNull();
+    }
+
+    @Test
+    void aGatewayThatHasMissedTheSwapShowsNothingLaterUnderTheOldName() {
+        SqlClient subscriber = SqlClient.patient(sim, gateways, "gateway-2");
+        String before = succeed(subscriber, "DECLARE c CURSOR FOR SUBSCRIBE live; FETCH 2 FROM c");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, SWAP);
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+        succeed(one, "REFRESH MATERIALIZED VIEW next");
+
+        assertThat(two.run("TABLE live").state()).isEqualTo("57P03");
+        sim.after(Duration.ofSeconds(3), sim.network()::heal);
+        SqlClient.Answer answer = subscriber.run("FETCH 100 FROM c");
+        for (int repeats = 0; answer.succeeded() && repeats < 10; repeats++) {
+            assertThat(answer.value()).isEqualTo(before);
+            answer = subscriber.run("FETCH 100 FROM c");
+        }
+        assertThat(answer.state()).isEqualTo("72000");
+        assertThat(succeed(two, "TABLE live")).isEqualTo("-3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "live, ALTER TABLE live RENAME TO old; ALTER TABLE next RENAME TO live",
+        "plain, CREATE OR REPLACE VIEW plain AS TABLE next"
+    })
+    void aTransactionNeverReadsTwoMeaningsOfOneName(String name, String change) {
+        assertThat(succeed(two, "BEGIN READ ONLY; TABLE " + name)).isEqualTo("1");
+        succeed(one, change);
+
+        assertThat(two.run("TABLE " + name).state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aViewMayBeRenamedWhileItIsReplaced() {
+        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
+        List<SqlClient.Answer> replaced = new ArrayList<>();
+        two.query("CREATE OR REPLACE MATERIALIZED VIEW live AS SELECT 7 * sum(n) AS n FROM a.item", replaced::add);
+        sim.runUntil(() -> !gateways.catalog().replacements().drafts().isEmpty());
+        succeed(one, SWAP);
+        sim.network().heal();
+        sim.runUntil(() -> !replaced.isEmpty());
+
+        assertThat(replaced.getFirst().state()).isNull();
+        assertThat(succeed(one, "SELECT concat_ws(' ', live.n, next.n, above.n) FROM live, next, above"))
+                .isEqualTo("-1 7 7");
+    }
+
+    @Test
+    void aViewCatchesUpWithAPlainViewWhoseReplacementTimedOut() {
+        Clients gateway = sim.node("gateway-1").instance(Clients.class);
+        ViewRenewal.start(gateway.env, gateway.controller(), () -> Statements.newId(sim.random()));
+        succeed(one, "CREATE MATERIALIZED VIEW kept AS TABLE plain");
+        succeed(one, "TABLE kept");
+        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
+        assertThat(two.run("SET statement_timeout = 1000; CREATE OR REPLACE VIEW plain AS TABLE next")
+                        .state())
+                .isEqualTo("40003");
+        sim.network().heal();
+        sim.runFor(Duration.ofSeconds(10));
+
+        assertThat(succeed(one, "TABLE kept")).isEqualTo("-1");
+    }
+
+    private @Nullable String resume(String view, @Nullable String frontier) {
+        return two.run("DECLARE c CURSOR FOR SUBSCRIBE " + view + " AFTER '" + frontier + "'; FETCH 1 FROM c; CLOSE c")
+                .state();
+    }
+
+    private static @Nullable String succeed(SqlClient client, String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+}

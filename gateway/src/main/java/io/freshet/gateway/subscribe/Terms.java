@@ -1,0 +1,94 @@
+package io.freshet.gateway.subscribe;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.auth.User;
+import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.statement.Planned;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Premise;
+import io.freshet.plan.Property;
+import io.freshet.plan.QualifiedName;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
+import io.freshet.sql.bound.Bound;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client may see of a materialized view under the name that it asked for, and for how long.
+ *
+ * @param outputs what a plain view makes of each row; null if the rows are shown as they are
+ */
+public record Terms(
+        List<Premise> premises,
+        List<Need> needs,
+        List<ColumnDef> columns,
+        @Nullable List<Expr> outputs) {
+    /** It computes constants, so call it where that may take long. */
+    public static Terms of(Planned planned, Bound.Subscribe statement, Bindings bindings) {
+        return new Terms(
+                planned.prepared().lookups().premises(),
+                planned.needs().stream()
+                        .map(need ->
+                                new Need(need.privilege(), planned.catalog().relationOf(need.object())))
+                        .toList(),
+                statement.rowColumns(),
+                statement.shown() == null
+                        ? null
+                        : statement.shown().rows().outputs().stream()
+                                .map(output -> Constants.fix(output, bindings))
+                                .toList());
+    }
+
+    /** For a materialized view under its full name. */
+    public static Terms of(ViewDef view, Catalog catalog) {
+        QualifiedName name = view.qualifiedName();
+        return new Terms(
+                List.of(new Premise.NameMeans(name, view.relation())),
+                List.of(
+                        new Need(
+                                Privilege.USAGE,
+                                catalog.schemaNamed(name.schema()).orElseThrow()),
+                        new Need(Privilege.SELECT, view.relation())),
+                view.columns(),
+                null);
+    }
+
+    /** Fails once the name means something else, or the user has lost its rights. */
+    void check(Catalog catalog, User user) {
+        for (Premise premise : premises) {
+            Long object = premise.found().orElse(null);
+            if (object != null && !premise.holdsIn(catalog)) {
+                throw !catalog.has(object)
+                        ? new SqlException(
+                                SqlState.UNDEFINED_TABLE, "view \"" + premise.subject() + "\" has been dropped")
+                        : new SqlException(
+                                SqlState.SNAPSHOT_TOO_OLD,
+                                "\"" + premise.subject() + "\" has been renamed or replaced: subscribe afresh");
+            }
+        }
+        user.check(catalog, needs);
+    }
+
+    /** Refuses a frontier that the client may have from what the name meant before. */
+    void checkResumable(@Nullable Frontier after, Catalog catalog) {
+        for (Premise premise : premises) {
+            if (after != null
+                    && premise.namingIn(catalog)
+                            .map(Property.Naming::heads)
+                            .filter(heads -> heads.covers(after.restrict(heads.sources())))
+                            .isPresent()) {
+                throw new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "cannot resume after \"" + after + "\": \"" + premise.subject()
+                                + "\" meant something else then");
+            }
+        }
+    }
+}

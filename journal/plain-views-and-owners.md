@@ -1,0 +1,21 @@
+# Plain views, functions and owners
+
+**Problem.** One definition should show each tenant its own rows, and a team should deploy without a superuser. Neither may open a way to rows that a role can't read.
+
+**Store a plan, or the text.** A plan would have to be rebuilt at every change of its inputs, on capture nodes that know no session functions. The text is stored, with what each name meant, and bound in each
+statement. A statement's plan is cached, so that costs only its first run.
+
+**Bind it in the reader's context, or its own.** Its own, and its plan becomes a leaf. That gives it its owner's rights, its own enum labels and the zone of its literals for nothing.
+A function's arguments are the caller's expressions, so its body is bound in the caller's context.
+
+**Barriers.** PostgreSQL makes a view a barrier only on request. Here every one is, since the default must be safe. The fence is an operator, which would take a point read off the short path, and can't be subscribed to.
+So a query that only filters and projects is flattened, with whatever can fail inside a `CASE` on the view's own filter. `AND` isn't enough: a filter that is NULL doesn't hide its neighbour's error.
+
+Reading the code found three more ways to learn of hidden rows, all closed:
+
+- Conditions passed a fence if their *columns* couldn't fail. `secret <> 5 OR 1 / $1 = 1` fails only if such a row exists.
+- A session function's error was put off until a row needed it, which tells the same.
+- A materialized view's own error quotes any tenant's value.
+
+**Owners.** PostgreSQL checks a materialized view's owner at `REFRESH`. Ours never stop refreshing, so a check at `CREATE` alone would let a role keep reading a table after a `REVOKE`.
+Stopping the view would need a refill at the next `GRANT`. It runs on, and is withheld from readers while its owner may not read its inputs.

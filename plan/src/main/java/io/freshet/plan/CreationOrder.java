@@ -1,0 +1,61 @@
+package io.freshet.plan;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Puts views of both kinds and functions in an order in which they can be made. */
+public final class CreationOrder {
+    private CreationOrder() {}
+
+    /** Their ids, each after those that it uses. A chain may be too deep for recursion. */
+    public static List<Long> of(Catalog catalog) {
+        Map<Long, List<Long>> unvisited = new LinkedHashMap<>();
+        catalog.views()
+                .forEach(view -> unvisited.put(
+                        view.relation(),
+                        Stream.concat(
+                                        view.words().inlined(),
+                                        view.plan().find(Plan.ViewScan.class).stream()
+                                                .map(Plan.ViewScan::relation))
+                                .toList()));
+        catalog.inlined()
+                .forEach(each -> unvisited.put(each.id(), each.query().inputs().toList()));
+        List<Long> order = new ArrayList<>();
+        Deque<Long> path = new ArrayDeque<>();
+        Deque<Iterator<Long>> inputs =
+                new ArrayDeque<>(List.of(List.copyOf(unvisited.keySet()).iterator()));
+        while (inputs.element().hasNext() || !path.isEmpty()) {
+            if (!inputs.element().hasNext()) {
+                inputs.pop();
+                order.add(path.pop());
+                continue;
+            }
+            long next = inputs.element().next();
+            List<Long> own = unvisited.remove(next);
+            if (own != null) {
+                path.push(next);
+                inputs.push(own.iterator());
+            }
+        }
+        return order;
+    }
+
+    /** The changes that make them and their schemas in a new history, once that has the tables. */
+    public static List<CatalogChange> changesFor(Catalog catalog) {
+        List<CatalogChange> changes = new ArrayList<>();
+        catalog.madeSchemas.values().forEach(schema -> changes.add(new CatalogChange.CreateSchema(schema)));
+        for (long id : of(catalog)) {
+            catalog.viewOfRelation(id)
+                    .ifPresent(view -> changes.add(
+                            new CatalogChange.CreateView(view.afresh().of(id, view.name(), view.qualifiedName()))));
+            catalog.inlined(id).ifPresent(definition -> changes.add(new CatalogChange.DefineInlined(definition)));
+        }
+        return changes;
+    }
+}

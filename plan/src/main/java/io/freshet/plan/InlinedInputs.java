@@ -1,0 +1,117 @@
+package io.freshet.plan;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.TypeDetail;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/** Keeps plain views and functions in step with what they read, and with what uses them. */
+final class InlinedInputs {
+    private final Catalog catalog;
+    private final BiFunction<String, String, SqlException> refusal;
+
+    /** @param refusal gives the error for something that is gone, and what depends on it */
+    InlinedInputs(Catalog catalog, BiFunction<String, String, SqlException> refusal) {
+        this.catalog = catalog;
+        this.refusal = refusal;
+    }
+
+    /** Fails if a definition needs something of these objects that they have lost. */
+    void check(Set<Long> changed) {
+        for (InlinedDef user : catalog.inlined()) {
+            checkUses(user.id(), user.query().wording());
+            for (Reference input : user.query().references()) {
+                if ((changed.contains(input.relation()) || changed.contains(user.id()))
+                        && user.query().wording().names(input)
+                        && catalog.followed(input.schema()).isEmpty()) {
+                    check(input, describe(user.id()));
+                }
+            }
+        }
+        catalog.definitions().forEach(view -> checkUses(view.relation(), view.words()));
+    }
+
+    private void checkUses(long user, Wording wording) {
+        for (Wording.Mention mention : wording.mentions()) {
+            if (mention.inlined() != null && catalog.inlined(mention.inlined()).isEmpty()) {
+                throw refusal.apply(
+                        (mention.use() == Wording.Use.CALL ? "function " : "view ") + mention.meant(), describe(user));
+            }
+        }
+    }
+
+    private String describe(long object) {
+        return catalog.object(object).orElseThrow().toString();
+    }
+
+    private void check(Reference input, String user) {
+        long id = input.relation();
+        List<ColumnDef> columns = catalog.viewOfRelation(id)
+                .map(view -> catalog.replacements.draftOf(view).orElse(view).columns())
+                .or(() -> catalog.inlined(id).map(InlinedDef::columns))
+                .or(() -> catalog.table(id).map(TableDef::columns))
+                .orElseThrow(() -> refusal.apply(
+                        input.isOfView()
+                                ? "materialized view " + input.name()
+                                : "table " + input.schema() + "." + input.name(),
+                        user));
+        for (Reference.Column column : input.columns()) {
+            int place = ColumnDef.indexOf(columns, column.name());
+            if (column.needed() && (place < 0 || (!input.isOfView() && place != column.id()))) {
+                throw refusal.apply("column " + column.name() + " of " + describe(id), user);
+            }
+            // PostgreSQL may have changed the type since the query was written, so it is the present one that must
+            // stay.
+            if (column.needed()
+                    && catalog.viewOfRelation(id).stream()
+                            .flatMap(view -> view.columns().stream())
+                            .anyMatch(present -> present.name().equals(column.name())
+                                    && !List.of(present.type(), column.type())
+                                            .contains(columns.get(place).type()))) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "cannot alter type of column " + column.name() + " of " + describe(id) + " because " + user
+                                + " depends on it");
+            }
+        }
+    }
+
+    /** Notes the identities that names have come to stand for, now that a source has other tables. */
+    static void follow(Catalog catalog, String source, List<TableDef> before, Set<Long> lost) {
+        for (InlinedDef user : List.copyOf(catalog.inlined())) {
+            InlinedQuery query = user.query().mapReferences(input -> {
+                if (!input.schema().equals(source)) {
+                    return input;
+                }
+                Reference known = input.without(lost);
+                return known.tableIn(catalog)
+                        .filter(_ -> known.lost() == null)
+                        .map(table -> losesRenamedLabels(known, before, table)
+                                ? known.without(Set.of(known.relation()))
+                                : known.foundIn(table, catalog))
+                        .orElse(known);
+            });
+            if (!query.equals(user.query())) {
+                catalog.add(user.with(user.name(), query));
+            }
+        }
+    }
+
+    /** Once its labels have new ids, an enum is read by their names. That would be wrong if they have changed since the query was written. */
+    private static boolean losesRenamedLabels(Reference input, List<TableDef> before, TableDef now) {
+        return input.columns().stream()
+                .anyMatch(column -> column.needed()
+                        && column.type().scalar().detail() instanceof TypeDetail.Enumeration written
+                        && now.types().stream()
+                                .noneMatch(type ->
+                                        written.isVersionOf(type.scalar().detail()))
+                        && before.stream()
+                                .flatMap(table -> table.types().stream())
+                                .anyMatch(type -> type.scalar().detail() instanceof TypeDetail.Enumeration last
+                                        && written.labels().stream()
+                                                .anyMatch(label -> !written.labelIn(last, label)
+                                                        .equals(label))));
+    }
+}

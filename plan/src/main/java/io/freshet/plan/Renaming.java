@@ -1,0 +1,63 @@
+package io.freshet.plan;
+
+import java.util.List;
+
+/** Gives an object another name or schema. Nothing is computed again, since all that refers to it goes by its id. */
+final class Renaming {
+    private final Catalog next;
+    private final FormerNames formerNames;
+
+    Renaming(Catalog next) {
+        this.next = next;
+        this.formerNames = new FormerNames(next);
+    }
+
+    void make(CatalogChange.Rename change) {
+        CatalogObject object =
+                next.object(change.object()).orElseThrow(() -> CatalogEdit.changedMeanwhile(change.name()));
+        if (change.schema() == null) {
+            renameSchema(object, change.name());
+            return;
+        }
+        QualifiedName name = new QualifiedName(change.schema(), change.name());
+        next.requireOwnSchema(name.schema());
+        if (next.inlined(object.id()).orElse(null) instanceof InlinedDef.Function function) {
+            next.requireFree(name, function.signature());
+        } else {
+            next.requireFree(name);
+        }
+        if (!name.schema().equals(object.schema())) {
+            next.indexes().stream()
+                    .filter(index -> index.relation() == object.id())
+                    .forEach(index -> next.requireFree(new QualifiedName(name.schema(), index.name())));
+        }
+        rename(object, name);
+    }
+
+    private void renameSchema(CatalogObject schema, String name) {
+        next.requireNoSchema(name);
+        List<CatalogObject> members = next.objectsIn(schema.name());
+        next.add(new SchemaDef(schema.id(), name));
+        for (CatalogObject member : members) {
+            QualifiedName moved = new QualifiedName(name, member.name());
+            if (member.kind() != ObjectKind.FUNCTION) {
+                next.requireFree(moved);
+            }
+            rename(member, moved);
+        }
+    }
+
+    private void rename(CatalogObject object, QualifiedName name) {
+        long id = object.id();
+        next.inlined(id).ifPresent(inlined -> next.add(inlined.with(name, inlined.query())));
+        next.indexes.computeIfPresent(id, (_, index) -> new IndexDef(id, name.name(), index.relation(), index.keys()));
+        if (object.kind() == ObjectKind.MATERIALIZED_VIEW) {
+            next.views.rename(id, name);
+            next.replacements.rename(id, name);
+        }
+        if (object.kind() == ObjectKind.MATERIALIZED_VIEW || object.kind() == ObjectKind.VIEW) {
+            formerNames.leave(object.qualifiedName(), false);
+            formerNames.take(id, name, false);
+        }
+    }
+}

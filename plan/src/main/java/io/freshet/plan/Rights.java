@@ -1,0 +1,150 @@
+package io.freshet.plan;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What each role may do with a catalog's objects, by grant or as their owner. */
+public final class Rights {
+    private final Catalog catalog;
+
+    /** The views whose owners may no longer read all that they are made of. */
+    private volatile @Nullable Set<Long> withheld;
+
+    Rights(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** An index belongs to whoever owns its view. */
+    public long ownerOf(long object) {
+        IndexDef index = catalog.indexes.get(object);
+        return catalog.property(CatalogEntry.Kind.OWNER, index != null ? index.relation() : object, "")
+                        instanceof Property.Owner owner
+                ? owner.role()
+                : Roles.FIRST_USER.id();
+    }
+
+    /** Only superusers own the database. */
+    public boolean owns(long role, long object) {
+        long owner = ownerOf(object);
+        return owner == Roles.FIRST_USER.id()
+                ? catalog.roles().isSuperuser(role)
+                : catalog.roles().actsAs(role, owner);
+    }
+
+    /** Every role may use the schemas that no statement has made. */
+    public boolean allows(long role, Privilege privilege, long object) {
+        return catalog.roles().allows(role, privilege, object)
+                || owns(role, object)
+                || (privilege == Privilege.USAGE && !catalog.madeSchemas.containsKey(object));
+    }
+
+    /** Whether a role has any privilege on a table or view. */
+    public boolean mayUse(long role, long relation) {
+        return Privilege.ON_RELATIONS.stream().anyMatch(privilege -> allows(role, privilege, relation));
+    }
+
+    /** A materialized view never stops reading its inputs, so it is shown only while its owner may read them. */
+    public boolean mayRead(long role, long relation) {
+        return catalog.roles().isSuperuser(role)
+                || (allows(role, Privilege.SELECT, relation) && !withheld().contains(relation));
+    }
+
+    /** Fails with 42501 unless the role has what is needed. */
+    public void check(long role, Need need) {
+        if (catalog.roles().isSuperuser(role)) {
+            return;
+        }
+        long object = catalog.relationOf(need.object());
+        if (!allows(role, need.privilege(), object)) {
+            throw denied(object, null);
+        }
+        if (need.privilege() == Privilege.SELECT && withheld().contains(object)) {
+            throw denied(object, "Its owner may no longer read all that it is made of.");
+        }
+    }
+
+    private SqlException denied(long object, @Nullable String detail) {
+        return new SqlError(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for "
+                                + catalog.object(object)
+                                        .map(found -> found.kind() + " " + found.name())
+                                        .orElse("a relation that has been dropped"),
+                        detail)
+                .toException();
+    }
+
+    /** Of the schemas that a session's {@code search_path} lists, those in which its role's names are looked up. */
+    public List<String> searchPath(long role, List<String> listed) {
+        if (listed.equals(Catalog.DEFAULT_PATH)) {
+            return Catalog.DEFAULT_PATH;
+        }
+        return listed.stream()
+                .map(name -> name.equals("$user")
+                        ? catalog.roles().find(role).map(RoleDef::name).orElse("")
+                        : name)
+                .filter(name -> Catalog.SYSTEM_SCHEMAS.contains(name)
+                        || catalog.schemaNamed(name)
+                                .filter(id -> allows(role, Privilege.USAGE, id))
+                                .isPresent())
+                .distinct()
+                .toList();
+    }
+
+    /** The grants that a relation gets when this role makes it in this schema. */
+    public List<RoleChange> defaultGrants(long owner, long schema, long relation) {
+        return catalog.properties(Property.DefaultGrant.class)
+                .filter(rule -> rule.object() == owner
+                        && (rule.scope() == schema || rule.scope() == CatalogObject.DATABASE.id()))
+                .<RoleChange>map(rule -> new RoleChange.SetPrivileges(
+                        rule.grantee(), List.of(relation), List.of(rule.privilege()), true))
+                .toList();
+    }
+
+    private Set<Long> withheld() {
+        Set<Long> known = withheld;
+        if (known == null) {
+            known = new HashSet<>();
+            for (ViewDef view : catalog.views()) {
+                long owner = ownerOf(view.relation());
+                if (!catalog.roles().isSuperuser(owner)
+                        && !mayReadAll(owner, view.words(), view.meanings(), known, new HashSet<>())) {
+                    known.add(view.relation());
+                }
+            }
+            withheld = known;
+        }
+        return known;
+    }
+
+    /** @param visited each inlined query that has been looked into, with the role that reads for it */
+    private boolean mayReadAll(
+            long role, Wording wording, List<Reference> references, Set<Long> hidden, Set<List<Long>> visited) {
+        return references.stream()
+                        .filter(input -> (wording.mentions().isEmpty() || wording.names(input))
+                                && catalog.hasRelation(input.relation()))
+                        .allMatch(input -> catalog.roles().isSuperuser(role)
+                                || (allows(role, Privilege.SELECT, input.relation())
+                                        && !hidden.contains(input.relation())))
+                && wording.inlined().flatMap(id -> catalog.inlined(id).stream()).allMatch(inner -> {
+                    long reader = inner.asInvoker() ? role : ownerOf(inner.id());
+                    return !visited.add(List.of(inner.id(), reader))
+                            || mayReadAll(
+                                    reader,
+                                    inner.query().wording(),
+                                    inner.query().references(),
+                                    hidden,
+                                    visited);
+                });
+    }
+}

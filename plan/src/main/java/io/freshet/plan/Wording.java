@@ -1,0 +1,54 @@
+package io.freshet.plan;
+
+import io.freshet.core.codec.Tag;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a stored query's text was read, so that it means the same under any search path and after any renaming.
+ *
+ * @param editions those of the {@link InlinedQuery inlined queries} that its plan holds, at any depth
+ * @param renamesColumns whether a list gave its results other names than the text does
+ */
+public record Wording(List<Mention> mentions, List<Long> editions, boolean renamesColumns) {
+    /** For a query of an earlier release, whose names without a schema are in {@code public}. */
+    public static final Wording NONE = new Wording(List.of(), List.of(), false);
+
+    /**
+     * A name between two offsets of the text.
+     *
+     * @param meant the full name that its object had then
+     * @param inlined the id of a plain view or function, or else null
+     */
+    public record Mention(
+            int start,
+            int end,
+            Use use,
+            QualifiedName meant,
+            @Nullable Long inlined) {}
+
+    public enum Use {
+        @Tag(1)
+        RELATION,
+        @Tag(2)
+        RELATION_WITH_ALIAS,
+        @Tag(3)
+        CALL
+    }
+
+    public Optional<Mention> at(int start) {
+        return mentions.stream().filter(mention -> mention.start == start).findFirst();
+    }
+
+    /** The plain views and functions that the text itself names. */
+    public Stream<Long> inlined() {
+        return mentions.stream().flatMap(mention -> Stream.ofNullable(mention.inlined));
+    }
+
+    /** Whether the text itself names this relation. */
+    public boolean names(Reference reference) {
+        return mentions.stream().anyMatch(mention -> mention.use != Use.CALL && reference.isCalled(mention.meant));
+    }
+}

@@ -1,0 +1,57 @@
+package io.freshet.sql.bind;
+
+import io.freshet.plan.InheritedOrders;
+import io.freshet.plan.Plan;
+import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Reference;
+import io.freshet.plan.Wording;
+import io.freshet.sql.ast.Name;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The text that is being bound: a statement's own, or that of a function in it. It collects what its names mean. */
+final class BoundText {
+    /** What they meant when it was stored, if it has been. */
+    final @Nullable Wording stored;
+
+    private final Map<Integer, Wording.Mention> known = new HashMap<>();
+    private final SortedMap<Integer, Wording.Mention> mentions = new TreeMap<>();
+    private final Map<Long, Reference> named = new LinkedHashMap<>();
+
+    BoundText(@Nullable Wording stored) {
+        this.stored = stored;
+        if (stored != null) {
+            stored.mentions().forEach(mention -> known.put(mention.start(), mention));
+        }
+    }
+
+    Optional<Wording.Mention> meaningOf(Name name) {
+        return Optional.ofNullable(known.get(name.start()));
+    }
+
+    void mention(Name name, Wording.Use use, QualifiedName meant, @Nullable Long inlined) {
+        mentions.put(name.start(), new Wording.Mention(name.start(), name.end(), use, meant, inlined));
+    }
+
+    /** Notes a relation, which the plan may turn out not to show. */
+    void name(Reference relation) {
+        named.put(relation.relation(), relation);
+    }
+
+    Wording wording(Inlining inlining, boolean renamesColumns) {
+        return new Wording(List.copyOf(mentions.values()), List.copyOf(inlining.editions), renamesColumns);
+    }
+
+    /** The relations that it names itself, with the columns that its plan needs. */
+    List<Reference> references(Plan plan) {
+        Map<Long, Reference> all = new LinkedHashMap<>(named);
+        Reference.of(InheritedOrders.ignored(plan)).forEach(read -> all.replace(read.relation(), read));
+        return List.copyOf(all.values());
+    }
+}

@@ -1,0 +1,123 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogObject;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.ObjectKind;
+import io.freshet.plan.Premise;
+import io.freshet.plan.Reference;
+import io.freshet.plan.ViewDef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Works out what a statement drops: the objects that it names and, with CASCADE, all that depends on them. */
+final class Cascade {
+    final List<String> notices = new ArrayList<>();
+
+    private final Context context;
+    private final Catalog catalog;
+    private final Set<CatalogObject> dropped = new LinkedHashSet<>();
+
+    /** The ids of those, and of their definitions. */
+    private final Set<Long> ids = new HashSet<>();
+
+    private final List<Predicate<ViewDef>> reached = new ArrayList<>();
+
+    Cascade(Context context) {
+        this.context = context;
+        this.catalog = context.catalog();
+    }
+
+    /** Drops an object that the statement names. */
+    void drop(CatalogObject object) {
+        dropped.add(object);
+        ids.add(object.id());
+        catalog.viewOfRelation(object.id()).ifPresent(view -> ids.add(view.id()));
+    }
+
+    /** Drops the views that pass a test, and the plain views and functions with a reference that does. */
+    void reach(Predicate<ViewDef> views, Predicate<Reference> inputs) {
+        context.premises.add(new Premise.KnowsDependents());
+        reached.add(views);
+        catalog.views().forEach(view -> {
+            if (views.test(view)) {
+                reach(view.relation());
+            }
+        });
+        for (InlinedDef each : catalog.inlined()) {
+            if (each.query().references().stream()
+                    .filter(inputs)
+                    .anyMatch(each.query().wording()::names)) {
+                reach(each.id());
+            }
+        }
+    }
+
+    /** It is dropped for what its definition says, so that must not change meanwhile. */
+    void reach(long id) {
+        if (!ids.contains(id)) {
+            CatalogObject object = catalog.object(id).orElseThrow();
+            context.readDefinition(id, object.toString());
+            notices.add("drop cascades to " + object);
+            drop(object);
+        }
+    }
+
+    /** Drops all that depends on what has been dropped so far. */
+    void reachDependents() {
+        for (int known = -1; known < ids.size(); ) {
+            known = ids.size();
+            reach(
+                    view -> view.plan().readsAny(ids) || view.words().inlined().anyMatch(ids::contains),
+                    input -> ids.contains(input.relation()));
+            catalog.inlined().forEach(each -> {
+                if (each.query().wording().inlined().anyMatch(ids::contains)) {
+                    reach(each.id());
+                }
+            });
+        }
+    }
+
+    List<CatalogChange> changes() {
+        List<CatalogChange> changes = new ArrayList<>();
+        // Another session's new definition has not taken effect, so a cascade that reaches only that leaves its view as
+        // it is.
+        for (ViewDef request : catalog.replacements().requested()) {
+            if (!ids.contains(request.relation()) && reached.stream().anyMatch(test -> test.test(request))) {
+                notices.add("drop cascades to the new definition of materialized view " + request.name());
+                changes.add(new CatalogChange.AbandonDrafts(
+                        request.id(),
+                        new SqlError(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "what the new definition of materialized view " + request.name()
+                                        + " reads was dropped before the switch")));
+            }
+        }
+        // Views come after what they read, so the reverse order drops dependents first.
+        List.copyOf(catalog.views()).reversed().stream()
+                .filter(view -> ids.contains(view.id()))
+                .forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
+        for (CatalogObject object : dropped.stream()
+                .sorted(Comparator.comparing(each -> each.kind() == ObjectKind.SCHEMA))
+                .toList()) {
+            switch (object.kind()) {
+                case VIEW, FUNCTION -> changes.add(new CatalogChange.DropInlined(object.id()));
+                case INDEX -> changes.add(new CatalogChange.DropIndex(object.id()));
+                case TABLE ->
+                    changes.add(new CatalogChange.DropTable(
+                            catalog.tableOfRelation(object.id()).orElseThrow().id()));
+                case SCHEMA -> changes.add(new CatalogChange.DropSchema(object.id()));
+                case MATERIALIZED_VIEW, SOURCE, ROLE, DATABASE -> {}
+            }
+        }
+        return changes;
+    }
+}

@@ -1,0 +1,233 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogObject;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.InlinedQuery;
+import io.freshet.plan.ObjectKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.QualifiedName;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.SessionCall;
+import io.freshet.sql.rel.Lists;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds CREATE VIEW and CREATE FUNCTION. */
+final class InlinedBinder {
+    private static final int MAX_PARAMETERS = 100;
+
+    /** They act, and a query is bound into other statements without regard to how often it runs. */
+    private static final Set<String> ACTING = Set.of("set_config", "pg_sleep");
+
+    private final Context context;
+    private final Catalog catalog;
+    private final Names names;
+    private final DefinitionBinder definitions;
+
+    InlinedBinder(Context context) {
+        this.context = context;
+        this.catalog = context.catalog();
+        this.names = new Names(context);
+        this.definitions = new DefinitionBinder(context);
+    }
+
+    Bound view(Statement.CreatePlainView create) {
+        QualifiedName name = names.forCreation(create.name());
+        CatalogObject replaced = create.orReplace() ? names.relation(name).orElse(null) : null;
+        if (replaced != null && replaced.kind() != ObjectKind.VIEW) {
+            throw Names.wrongKind(replaced, ObjectKind.VIEW);
+        }
+        long id = idOf(replaced);
+        Input rows = context.inlining.within(
+                id,
+                name,
+                create.text(),
+                query -> new QueryBinder(context)
+                        .bind(query, Scope.root(Clause.FROM))
+                        .toInput(context, null));
+        if (!context.resolver.parameterTypes().isEmpty()) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view can have no parameters");
+        }
+        List<ColumnDef> columns = DefinitionBinder.columns(rows.names().fields(), create.columns());
+        if (replaced != null) {
+            requireKept(catalog.columnsOf(id), columns);
+        }
+        InlinedQuery query = stored(
+                create.text(),
+                rows.rel().toPlan(),
+                !Lists.map(columns, ColumnDef::name)
+                        .equals(Field.names(rows.names().fields())));
+        InlinedDef view = new InlinedDef.PlainView(id, name, columns, query, create.asInvoker());
+        return definitions.define(
+                "CREATE VIEW",
+                replaced == null
+                        ? names.creation(new CatalogChange.DefineInlined(view), id, name.schema())
+                        : replacement(view),
+                List.of());
+    }
+
+    /** As in PostgreSQL, a view can only gain columns, at its end. */
+    private static void requireKept(List<ColumnDef> old, List<ColumnDef> columns) {
+        for (int i = 0; i < old.size(); i++) {
+            ColumnDef was = old.get(i);
+            String refusal = i >= columns.size()
+                    ? "cannot drop columns from view"
+                    : !was.name().equals(columns.get(i).name())
+                            ? "cannot change name of view column \"" + was.name() + "\" to \""
+                                    + columns.get(i).name() + "\""
+                            : !was.type().equals(columns.get(i).type())
+                                    ? "cannot change data type of view column \"" + was.name() + "\" from " + was.type()
+                                            + " to " + columns.get(i).type()
+                                    : null;
+            if (refusal != null) {
+                throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, refusal);
+            }
+        }
+    }
+
+    Bound function(Statement.CreateFunction create) {
+        QualifiedName name = names.forCreation(create.name());
+        List<ColumnDef> parameters = Lists.map(create.parameters(), this::declared);
+        List<ColumnDef> results = Lists.map(create.results(), this::declared);
+        checkParameters(parameters);
+        InlinedDef.Function replaced = catalog.functions(name).stream()
+                .filter(other -> create.orReplace() && other.signature().equals(ColumnDef.types(parameters)))
+                .findFirst()
+                .orElse(null);
+        long id = idOf(replaced == null ? null : catalog.object(replaced.id()).orElseThrow());
+        if (replaced != null && !(replaced.columns().equals(results) && replaced.returnsSet() == create.returnsSet())) {
+            throw new SqlException(
+                    SqlState.INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function");
+        }
+        if (replaced != null && defaultsIn(parameters) < defaultsIn(replaced.parameters())) {
+            throw new SqlException(
+                    SqlState.INVALID_FUNCTION_DEFINITION, "cannot remove parameter defaults from existing function");
+        }
+        List<Expr> arguments = IntStream.range(0, parameters.size())
+                .<Expr>mapToObj(i -> new Expr.Param(i, parameters.get(i).type()))
+                .toList();
+        Selection body = context.inlining.within(
+                id,
+                name,
+                create.text(),
+                query -> FunctionCalls.bindBody(context, query, name.name(), parameters, arguments, results));
+        InlinedDef function = new InlinedDef.Function(
+                id,
+                name,
+                name.name(),
+                parameters,
+                results,
+                create.returnsSet(),
+                create.strict(),
+                create.header(),
+                stored(create.text(), body.toInput(context, null).rel().toPlan(), false));
+        return definitions.define(
+                "CREATE FUNCTION",
+                replaced == null
+                        ? Lists.concat(List.of(new CatalogChange.DefineInlined(function)), names.ownership(id))
+                        : replacement(function),
+                List.of());
+    }
+
+    /** A function's types have no modifiers. */
+    private ColumnDef declared(Statement.Column column) {
+        Context constants = new Context(context);
+        constants.storeIn("a default");
+        SqlType type = constants.databases.type(column.type()).withoutModifier();
+        if (!SqlType.isNamed(column.type().name()) || type.kind() == TypeKind.UNKNOWN) {
+            throw SqlException.unsupported("a function that takes or gives type " + type);
+        }
+        return new ColumnDef(
+                column.name(),
+                type,
+                false,
+                column.defaultValue() == null
+                        ? null
+                        : constants.resolver.assign(
+                                new ExpressionBinder(constants, Scope.root(Clause.DEFAULT)).bind(column.defaultValue()),
+                                type,
+                                column.name()));
+    }
+
+    private static void checkParameters(List<ColumnDef> parameters) {
+        List<String> named = parameters.stream()
+                .map(ColumnDef::name)
+                .filter(name -> !name.isEmpty())
+                .toList();
+        String refusal = parameters.size() > MAX_PARAMETERS
+                ? "functions cannot have more than " + MAX_PARAMETERS + " arguments"
+                : Set.copyOf(named).size() < named.size()
+                        ? "a parameter name is used more than once"
+                        : defaultsIn(parameters.subList(0, parameters.size() - defaultsIn(parameters))) > 0
+                                ? "input parameters after one with a default value must also have defaults"
+                                : null;
+        if (refusal != null) {
+            throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, refusal);
+        }
+    }
+
+    private static int defaultsIn(List<ColumnDef> parameters) {
+        return (int) parameters.stream()
+                .filter(parameter -> parameter.defaultValue() != null)
+                .count();
+    }
+
+    private long idOf(@Nullable CatalogObject replaced) {
+        if (replaced == null) {
+            return definitions.newId();
+        }
+        names.requireOwner(replaced);
+        context.readDefinition(replaced.id(), replaced.toString());
+        return replaced.id();
+    }
+
+    private InlinedQuery stored(String sql, Plan plan, boolean renamesColumns) {
+        for (SessionCall call : context.sessionCalls()) {
+            if (ACTING.contains(call.name())) {
+                throw SqlException.unsupported(call.name() + "() in a view or function");
+            }
+        }
+        definitions.requireReadable(plan);
+        return new InlinedQuery(
+                definitions.newId(),
+                sql,
+                context.text.wording(context.inlining, renamesColumns),
+                KnownEnums.withCasts(context.text.references(plan), context.databases.namedEnums()),
+                ColumnUse.usesWholeRows(plan),
+                context.environment.zone(),
+                context.environment.nowMicros());
+    }
+
+    /** The materialized views that hold the old query are replaced with it. Stating the present definition again does nothing. */
+    private List<CatalogChange> replacement(InlinedDef next) {
+        InlinedDef present = catalog.inlined(next.id()).orElseThrow();
+        InlinedQuery old = present.query();
+        InlinedQuery query = next.query();
+        if (next.with(next.name(), old).equals(present)
+                && query.sql().equals(old.sql())
+                && query.references().equals(old.references())
+                && query.wording().mentions().equals(old.wording().mentions())
+                && Objects.equals(query.timeZone(), old.timeZone())) {
+            return List.of();
+        }
+        CatalogChange change = new CatalogChange.DefineInlined(next);
+        return Lists.concat(
+                List.of(change),
+                Lists.map(
+                        Replanner.usersOf(old.edition(), catalog.apply(change), context.environment.newIds()),
+                        definitions::replanning));
+    }
+}

@@ -1,0 +1,74 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.Premise;
+import io.freshet.plan.QualifiedName;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.syntax.Parser;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement shares with the plain views and functions in it, through all its attempts at binding. */
+final class Inlining {
+    /** All the open queries together may nest as deeply as one statement. */
+    private static final int MOST_DEPTH = 300;
+
+    private static final int MOST_USES = 20_000;
+
+    /** The role that runs the statement. */
+    final long caller;
+
+    /** False while a stored view is planned again, which no REVOKE may stop. Its readers are checked instead. */
+    final boolean checksOwners;
+
+    final Map<Long, PlainViews.Inlined> views = new HashMap<>();
+    final Set<Long> editions = new LinkedHashSet<>();
+    final Set<Premise> versions = new LinkedHashSet<>();
+
+    /** The owner of the materialized view that is being bound, if one is. */
+    @Nullable
+    Long storedFor;
+
+    private final Map<String, Parser.Stored> parsed = new HashMap<>();
+    private final Set<Long> open = new HashSet<>();
+    private int depth;
+    private int uses;
+
+    Inlining(long caller, boolean checksOwners) {
+        this.caller = caller;
+        this.checksOwners = checksOwners;
+    }
+
+    <T> T within(InlinedDef definition, Catalog catalog, Function<Query, T> binder) {
+        editions.add(definition.query().edition());
+        versions.add(Premise.AtVersion.of(definition.id(), definition.name().toString(), catalog));
+        return within(definition.id(), definition.name(), definition.query().sql(), binder);
+    }
+
+    <T> T within(long id, QualifiedName name, String sql, Function<Query, T> binder) {
+        Parser.Stored stored = parsed.computeIfAbsent(sql, Parser::parseStored);
+        if (depth + stored.depth() > MOST_DEPTH || ++uses > MOST_USES) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "views and functions are nested too deeply, or used too often, at " + name);
+        }
+        if (!open.add(id)) {
+            throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, name + " would depend on itself");
+        }
+        depth += stored.depth();
+        try {
+            return binder.apply(stored.query());
+        } finally {
+            depth -= stored.depth();
+            open.remove(id);
+        }
+    }
+}

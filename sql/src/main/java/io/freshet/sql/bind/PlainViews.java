@@ -1,0 +1,160 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.FilteredScan;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.InlinedQuery;
+import io.freshet.plan.Plan;
+import io.freshet.plan.Reference;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.bound.SessionCall;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Puts a plain view's query in the place of its name. The query is bound by itself, with its owner's rights, and stands behind
+ * a fence, so that nothing of its reader's is computed for a row that it leaves out.
+ */
+final class PlainViews {
+    /**
+     * A view's query, bound.
+     *
+     * @param plan gives the columns, and then what the order needs besides. Its parameters are the results of the calls.
+     * @param needs what the statement's own role must be allowed
+     */
+    record Inlined(
+            Plan plan,
+            List<ColumnDef> columns,
+            List<SortKey> order,
+            List<SessionCall> calls,
+            List<Need> needs,
+            Databases databases) {}
+
+    private final Context context;
+
+    PlainViews(Context context) {
+        this.context = context;
+    }
+
+    Input scan(InlinedDef.PlainView view) {
+        Inlined inlined = context.inlining.views.get(view.id());
+        if (inlined == null) {
+            inlined = context.inlining.within(view, context.catalog(), query -> bind(view, query));
+            context.inlining.views.put(view.id(), inlined);
+        }
+        List<Expr> results = new ArrayList<>();
+        UnaryOperator<Expr> withResults = value ->
+                Exprs.transform(value, part -> part instanceof Expr.Param param ? results.get(param.index()) : part);
+        for (SessionCall call : inlined.calls) {
+            results.add(context.sessionCall(new SessionCall(
+                    call.schema(), call.name(), Lists.map(call.arguments(), withResults), call.type())));
+        }
+        Plan plan = results.isEmpty() ? inlined.plan : inlined.plan.mapExpressions(withResults);
+        context.needs.add(new Need(Privilege.SELECT, view.id()));
+        context.callersNeeds.addAll(inlined.needs);
+        context.lent.addAll(plan.scannedIds());
+        context.databases.include(inlined.databases);
+        Rel rel = Rel.scan(
+                needsFence(view, plan) ? new Plan.TopK(plan, List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, false) : plan,
+                List.of(),
+                context.ids);
+        List<Field> fields = Field.zip(
+                Lists.map(inlined.columns, ColumnDef::name), rel.columns().subList(0, inlined.columns.size()));
+        context.text.name(new Reference(
+                Catalog.PUBLIC,
+                view.name().toString(),
+                view.id(),
+                Lists.map(inlined.columns, column -> new Reference.Column(column.name(), 0, column.type(), true))));
+        return new Relations(context)
+                .readFrom(
+                        inlined.databases.sources(),
+                        plan,
+                        new Input(
+                                rel,
+                                Namespace.of(new Namespace.Range(
+                                        view.name().schema(), view.name().name(), fields, List.of())),
+                                Lists.map(
+                                        inlined.order,
+                                        key -> new Sort(
+                                                rel.columns().get(key.column()), key.descending(), key.nullsFirst()))));
+    }
+
+    /** In a materialized view a fence is an operator with state, so it is left out where the owner may see all the rows anyway. */
+    private boolean needsFence(InlinedDef.PlainView view, Plan plan) {
+        Long owner = context.inlining.storedFor;
+        return (owner == null || !context.catalog().rights().owns(owner, view.id()))
+                && FilteredScan.of(plan)
+                        .filter(rows -> rows.filter().equals(Exprs.TRUE))
+                        .isEmpty();
+    }
+
+    private Inlined bind(InlinedDef.PlainView view, Query query) {
+        Catalog catalog = context.catalog();
+        InlinedQuery stored = view.query();
+        Inlining inlining = context.inlining;
+        long role = view.asInvoker() || !inlining.checksOwners
+                ? inlining.caller
+                : catalog.rights().ownerOf(view.id());
+        UnaryOperator<ViewDef> replanned = References.replannedIn(context);
+        stored.references().forEach(References::checkKnown);
+        List<Reference> meanings = new KnownEnums(catalog)
+                .withPresentIds(
+                        stored.references(),
+                        Rel.UNIT.toPlan(),
+                        Lists.map(stored.references(), Reference::schema),
+                        replanned);
+        Databases databases = new Databases(catalog, KnownEnums.in(meanings));
+        return Context.bind(
+                context.environment.as(role).withLiteralsIn(stored.timeZone()),
+                List.of(),
+                0,
+                databases,
+                inlining,
+                inner -> {
+                    References references = new References(inner, meanings, replanned, References.Purpose.INLINING);
+                    inner.references = references;
+                    inner.text = new BoundText(stored.wording());
+                    if (!context.hasSession()) {
+                        inner.storeIn("a view");
+                    }
+                    if (stored.writtenAt() != 0) {
+                        inner.resolver.fixRelativeTimes(stored.writtenAt());
+                    }
+                    Input rows = new QueryBinder(inner)
+                            .bind(query, Scope.root(Clause.FROM))
+                            .toInput(inner, null);
+                    Plan plan = rows.rel().toPlan();
+                    references.requireNoneMissedBy(plan);
+                    List<Need> needs = new ArrayList<>(inner.callersNeeds);
+                    inner.needsOf(plan)
+                            .forEach(
+                                    view.asInvoker()
+                                            ? needs::add
+                                            : need -> catalog.rights().check(role, need));
+                    List<Field> fields = Field.rename(
+                            rows.names().fields(),
+                            Lists.map(view.columns(), ColumnDef::name),
+                            view.name().toString());
+                    return new Inlined(
+                            plan,
+                            Lists.map(fields, Field::toColumn),
+                            Lists.map(
+                                    rows.order(),
+                                    sort -> sort.at(rows.rel().columns().indexOf(sort.value()))),
+                            inner.sessionCalls(),
+                            needs,
+                            databases);
+                });
+    }
+}

@@ -1,0 +1,31 @@
+package io.freshet.sql.bound;
+
+import io.freshet.plan.Plan;
+import io.freshet.plan.Premise;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What binding a statement has looked up.
+ *
+ * @param premises what the names in its own text meant, and the versions of the plain views and functions that it uses
+ * @param needs the privileges that its plan doesn't show
+ * @param lent the ids that its plan scans only for plain views, whose owners may read them
+ * @param searchPath the one that it was bound under; null if it has no name that could depend on that
+ * @param hidesRows whether it reads a plain view, which may keep rows from its reader
+ */
+public record Lookups(
+        List<Premise> premises,
+        List<Need> needs,
+        Set<Long> lent,
+        @Nullable List<String> searchPath,
+        boolean hidesRows) {
+    /** The privileges that a plan of the statement needs of whoever runs it. */
+    public Stream<Need> needsOf(Plan plan) {
+        return plan.scannedIds().stream().filter(id -> !lent.contains(id)).map(id -> new Need(Privilege.SELECT, id));
+    }
+}

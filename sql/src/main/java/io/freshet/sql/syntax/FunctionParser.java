@@ -1,0 +1,114 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.ast.TypeName;
+import java.util.List;
+import java.util.Locale;
+
+/** CREATE FUNCTION, from its name. */
+final class FunctionParser {
+    private final Tokens in;
+    private final QueryParser queries;
+
+    FunctionParser(Tokens in, QueryParser queries) {
+        this.in = in;
+        this.queries = queries;
+    }
+
+    Statement create(boolean orReplace) {
+        Name name = in.qualifiedName();
+        Token first = in.peek();
+        List<Statement.Column> parameters = parameters();
+        in.expect("returns");
+        boolean isTable = in.accept("table");
+        boolean returnsSet = isTable || in.accept("setof");
+        in.refuse("trigger");
+        List<Statement.Column> results = isTable ? in.parenthesizedList(() -> typed(in.name())) : List.of(typed(""));
+        StringBuilder header = new StringBuilder(in.textSince(first)).append(" LANGUAGE sql");
+        boolean strict = false;
+        String body = null;
+        while (in.sees(Token.Kind.WORD)) {
+            Token option = in.peek();
+            if (in.accept("language")) {
+                String language = in.next().text();
+                if (!language.equalsIgnoreCase("sql")) {
+                    throw SqlException.unsupported("a function in the language " + language);
+                }
+            } else if (body == null && (in.sees("as") || in.sees("return") || in.sees("begin"))) {
+                body = body();
+            } else {
+                strict |= option();
+                header.append(' ').append(in.textSince(option));
+            }
+        }
+        if (body == null) {
+            throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, "no function body specified");
+        }
+        // They are the function's, and not the statement's.
+        in.takeParameterCount();
+        return new Statement.CreateFunction(
+                name, orReplace, parameters, results, returnsSet, strict, header.toString(), body);
+    }
+
+    /** Whether it is STRICT. The others make no difference to a function that is always inlined. */
+    private boolean option() {
+        in.accept("external");
+        in.refuse("security", "definer");
+        if (in.accept("strict") || in.accept("returns", "null", "on", "null", "input")) {
+            return true;
+        }
+        if (in.acceptAny("parallel", "cost", "rows")) {
+            in.next();
+        } else if (!in.acceptAny("immutable", "stable", "volatile", "leakproof")
+                && !in.accept("not", "leakproof")
+                && !in.accept("security", "invoker")
+                && !in.accept("called", "on", "null", "input")) {
+            throw SqlException.unsupported("the function option " + in.label().toUpperCase(Locale.ROOT));
+        }
+        return false;
+    }
+
+    private String body() {
+        if (in.accept("as")) {
+            return in.expect(Token.Kind.STRING);
+        }
+        boolean isBlock = in.accept("begin", "atomic");
+        boolean isValue = in.accept("return");
+        Token first = in.peek();
+        var _ = isValue ? queries.expressions().expression() : queries.query();
+        String text = (isValue ? "SELECT " : "") + in.textSince(first);
+        if (isBlock && !in.accept(";", "end")) {
+            throw SqlException.unsupported("a function whose body is anything but one query");
+        }
+        return text;
+    }
+
+    List<Statement.Column> parameters() {
+        return in.parenthesized(() -> in.sees(")") ? List.of() : in.commaList(this::parameter));
+    }
+
+    private Statement.Column parameter() {
+        in.refuse("out");
+        in.refuse("inout");
+        in.refuse("variadic");
+        in.accept("in");
+        Statement.Column unnamed = in.attempt(() -> {
+            Statement.Column column = typed("");
+            return in.sees(",") || in.sees(")") ? column : null;
+        });
+        return unnamed != null ? unnamed : typed(in.name());
+    }
+
+    private Statement.Column typed(String name) {
+        TypeName type = new TypeParser(in).type();
+        return new Statement.Column(
+                name,
+                type,
+                false,
+                in.acceptAny("default", "=") ? queries.expressions().expression() : null,
+                null);
+    }
+}
