@@ -231,9 +231,9 @@ final class ControllerState {
                 yield new Effect.Noted();
             }
             case Command.DisownSource(String source) -> disown(source);
-            case Command.ChangeCatalog change -> commit(CatalogDesk.commandFor(change.changes(), null, catalog));
+            case Command.ChangeCatalog change -> replay(CatalogDesk.commandFor(change.changes(), null, catalog));
             case Command.WriteCatalog write ->
-                commit(CatalogDesk.commandFor(write.writer(), write.change(), catalog, _ -> {}));
+                replay(CatalogDesk.commandFor(write.writer(), write.change(), catalog, _ -> {}));
             case Command.CommitCatalog commit -> commit(commit);
             case Command.Decide decide ->
                 new Effect.Told(new ControllerCalls.Decided(receipts.decide(decide.transaction(), catalog)));
@@ -244,7 +244,7 @@ final class ControllerState {
                 onMembership.accept(membership);
                 yield new Effect.MembershipSet();
             }
-            case Command.SwitchViews views -> commit(CatalogDesk.commandFor(views, catalog));
+            case Command.SwitchViews views -> replay(CatalogDesk.commandFor(views, catalog));
             case Command.TableFreed(long id) -> {
                 unfreedTables.remove(id);
                 yield new Effect.Noted();
@@ -292,6 +292,16 @@ final class ControllerState {
                 .toList();
         placement = placement.apply(new Placement.Change(List.of(), runs));
         return new Effect.Noted();
+    }
+
+    /** Applies what a command of formats 2 to 4 has been turned into. */
+    private Effect replay(Command.CommitCatalog converted) {
+        CatalogDelta delta = converted.delta();
+        return commit(new Command.CommitCatalog(
+                delta == null ? null : EarlierCatalog.restrict(delta),
+                converted.request(),
+                converted.refusal(),
+                converted.switched()));
     }
 
     private Effect commit(Command.CommitCatalog commit) {

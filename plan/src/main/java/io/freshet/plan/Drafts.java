@@ -63,6 +63,7 @@ final class Drafts {
         ViewDef kept = earlier.ofRelation(base.relation());
         if (kept != null
                 && kept.isOfThisDialect() == base.isOfThisDialect()
+                && kept.hasLaxRules() == base.hasLaxRules()
                 && kept.plan().equals(plan)
                 && kept.columns().equals(base.columns())
                 && kept.sql().equals(base.sql())

@@ -5,9 +5,11 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.CatalogEntry.Kind;
 import io.freshet.plan.access.RoleDef;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog as the checkpoints and backups of formats 2 to 4 hold it. It is only ever read, and converted at once. */
@@ -21,6 +23,18 @@ public record EarlierCatalog(
         List<IndexDef> indexes,
         Replacing replacements,
         @Nullable Map<Long, Long> followedRevisions) {
+    private static final Set<Kind> KINDS = EnumSet.of(
+            Kind.SOURCE,
+            Kind.FOLLOWED,
+            Kind.TABLE,
+            Kind.VIEW,
+            Kind.REQUEST,
+            Kind.DRAFT,
+            Kind.CLOSING,
+            Kind.RETIRED,
+            Kind.ENDING,
+            Kind.INDEX,
+            Kind.ROLE);
     private static final Codec<Definition> DEFINITIONS = Codec.of(Definition.class);
 
     public record Replacing(
@@ -57,6 +71,20 @@ public record EarlierCatalog(
                     });
         }
         return Catalog.of(new Catalog.Snapshot(version, entries));
+    }
+
+    /**
+     * As much of a delta as those formats had. One voter replays a change that another has in its checkpoint, and both must
+     * come to the very same entries, since later deltas go by their places.
+     */
+    public static CatalogDelta restrict(CatalogDelta delta) {
+        return new CatalogDelta(
+                delta.version(),
+                delta.removed(),
+                delta.puts().stream()
+                        .filter(put -> !(put instanceof CatalogDelta.Written written)
+                                || KINDS.contains(written.entry().key().kind()))
+                        .toList());
     }
 
     private sealed interface Definition {}

@@ -358,7 +358,8 @@ public record ViewDef(
     ViewDef reading(Function<Plan.ViewScan, ViewDef> definitions) {
         return plan.find(Plan.ViewScan.class).stream()
                 .map(definitions)
-                .filter(input -> isOfThisDialect() && !input.isOfThisDialect())
+                .filter(input ->
+                        (isOfThisDialect() && !input.isOfThisDialect()) || (!hasLaxRules() && input.hasLaxRules()))
                 .findFirst()
                 .map(input -> new ViewDef(
                         id,
