@@ -19,3 +19,6 @@ Reading the code found three more ways to learn of hidden rows, all closed:
 
 **Owners.** PostgreSQL checks a materialized view's owner at `REFRESH`. Ours never stop refreshing, so a check at `CREATE` alone would let a role keep reading a table after a `REVOKE`.
 Stopping the view would need a refill at the next `GRANT`. It runs on, and is withheld from readers while its owner may not read its inputs.
+
+**Found before it landed**, by somebody else's comparison with PostgreSQL. A body after `RETURN` read its literals in each caller's zone, as only a body in a string should. A bare literal chose `float8` over `varchar`, and a built-in
+function won over a closer one of the user's, so both now go by one measure of fit. An export let a table's new column take a parameter's name.

@@ -152,6 +152,14 @@ CREATE FUNCTION bad(a int, a int) RETURNS int LANGUAGE sql RETURN 1
 CREATE FUNCTION bad(a int DEFAULT 1, b int) RETURNS int LANGUAGE sql RETURN 1
 CREATE FUNCTION bad() RETURNS int LANGUAGE sql RETURN id
 SELECT pounds(10), pounds('a'), pounds('b', 3), pounds(NULL, 1), round(1.256::float8, 2), round(1.256, 1), ratio(1, 0), me(), filled(NULL)
+CREATE FUNCTION kind(float8) RETURNS text RETURN 'float'; CREATE FUNCTION kind(date) RETURNS text RETURN 'date'
+SELECT kind('1')
+CREATE FUNCTION kind(varchar) RETURNS text RETURN 'string'; CREATE FUNCTION lower(int) RETURNS int RETURN 0
+SELECT kind('1'), kind(1), round(5, 1), lower('A'), lower(1)
+CREATE FUNCTION early() RETURNS timestamptz RETURN '2026-01-01'::timestamptz
+CREATE FUNCTION late() RETURNS timestamptz LANGUAGE sql AS $$ SELECT '2026-01-01'::timestamptz $$
+SET TimeZone = 'Asia/Tokyo'
+SELECT early()::text, late()::text, '2026-01-01'::timestamptz::text
 SELECT pounds(true)
 SELECT pounds()
 SELECT id, pounds(kg), heaviest(tenant), over_kg(kg), summed(id), filled(note) FROM d_core.loads

@@ -33,6 +33,7 @@ public sealed interface InlinedDef {
      * A function in SQL.
      *
      * @param writtenName the name by which its body may qualify its parameters
+     * @param quoted whether its body was a string, whose literals are read anew at each call
      * @param header its parameters, result type and options, as SQL
      */
     @Tag(2)
@@ -44,12 +45,14 @@ public sealed interface InlinedDef {
             List<ColumnDef> columns,
             boolean returnsSet,
             boolean strict,
+            boolean quoted,
             String header,
             InlinedQuery query)
             implements InlinedDef {
         @Override
         public InlinedDef with(QualifiedName newName, InlinedQuery newQuery) {
-            return new Function(id, newName, writtenName, parameters, columns, returnsSet, strict, header, newQuery);
+            return new Function(
+                    id, newName, writtenName, parameters, columns, returnsSet, strict, quoted, header, newQuery);
         }
 
         @Override

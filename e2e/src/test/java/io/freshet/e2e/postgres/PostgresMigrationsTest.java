@@ -304,6 +304,33 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     }
 
     @Test
+    void aPlainViewMeansWhatItMeant() throws SQLException {
+        try (Following source = start(
+                        "plainly",
+                        "CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE t (id int PRIMARY KEY, a int, b int, mood mood)",
+                        "INSERT INTO t VALUES (1, 10, 20, 'glad'), (2, 1, 2, 'sad')");
+                Connection session = Following.freshet().connect(1)) {
+            source.read("TABLE plainly.t");
+            run("CREATE VIEW plainly_glad AS SELECT * FROM plainly.t WHERE mood = 'glad'");
+            run("CREATE MATERIALIZED VIEW plainly_sum AS SELECT sum(a) FROM plainly_glad");
+            source.write(
+                    "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t ADD c int; ALTER TABLE t RENAME TO u",
+                    "ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'; ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'",
+                    "INSERT INTO u VALUES (3, 5, 6, 'happy')");
+            source.read("TABLE plainly_sum");
+
+            assertThat(Following.rows(session, "SELECT * FROM plainly_glad, plainly_sum"))
+                    .containsExactlyInAnyOrder("1|10|20|happy|15", "3|5|6|happy|15");
+            assertThat(Following.rows(session, "SELECT pg_get_viewdef('plainly_glad')")
+                            .getFirst())
+                    .contains("(SELECT id, x AS a, a AS b, mood FROM plainly.u) AS t");
+            run("DROP MATERIALIZED VIEW plainly_sum");
+            assertThatThrownBy(() -> Following.rows(session, "DROP SOURCE plainly"))
+                    .hasMessageContaining("view plainly_glad depends on it");
+        }
+    }
+
+    @Test
     void aParameterThatIsDeclaredAsAnEnumOutlivesANewLabel() throws SQLException {
         try (Following source = start(
                         "declared_labels",

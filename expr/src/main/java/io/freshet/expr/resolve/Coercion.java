@@ -12,6 +12,7 @@ import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Times;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,21 @@ final class Coercion {
 
     void readLiteralsIn(@Nullable String zone) {
         ofLiterals = conventions.movedTo(zone);
+    }
+
+    <T> T asWritten(@Nullable String zone, long unixMicros, Supplier<T> binder) {
+        Expr outerNow = now;
+        Conventions outer = ofLiterals;
+        readLiteralsIn(zone);
+        if (unixMicros != 0) {
+            fixNow(unixMicros);
+        }
+        try {
+            return binder.get();
+        } finally {
+            now = outerNow;
+            ofLiterals = outer;
+        }
     }
 
     void leaveZoneOpen() {

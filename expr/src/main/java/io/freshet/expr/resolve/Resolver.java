@@ -24,6 +24,7 @@ import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.ValueType;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -351,5 +352,10 @@ public final class Resolver {
 
     private static List<SqlType> types(List<Expr> expressions) {
         return expressions.stream().map(Expr::type).toList();
+    }
+
+    /** Binds a text whose literals are read in the zone, and unless that is 0 at the time, in which it was written. */
+    public <T> T asWritten(@Nullable String zone, long unixMicros, Supplier<T> binder) {
+        return coercion.asWritten(zone, unixMicros, binder);
     }
 }

@@ -55,7 +55,6 @@ class SettingsTest {
         "nonsense, 1, 42704",
         "transaction_timeout, 0, 0A000",
         "Work_Mem, , 0A000",
-        "role, none, 0A000",
         "timezone, Asia/Nowhere, 22023",
         "datestyle, 'ISO, DMY', 0A000"
     })

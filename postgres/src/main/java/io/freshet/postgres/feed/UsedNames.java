@@ -8,6 +8,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FollowedTables;
+import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -69,9 +70,11 @@ public record UsedNames(
                 .flatMap(source -> statement.changes().stream()
                         .flatMap(change -> switch (change) {
                             case CatalogChange.CreateView(ViewDef view) ->
-                                Stream.of(ofView(statement, view, catalog, source));
+                                Stream.of(ofView(statement, view.meanings(), catalog, source));
                             case CatalogChange.ReplaceView(ViewDef view) ->
-                                Stream.of(ofView(statement, view, catalog, source));
+                                Stream.of(ofView(statement, view.meanings(), catalog, source));
+                            case CatalogChange.DefineInlined(InlinedDef definition) ->
+                                Stream.of(ofView(statement, definition.query().references(), catalog, source));
                             case CatalogChange.ChangeRole(RoleChange.SetPrivileges set) ->
                                 Stream.of(ofPrivileges(statement, set, catalog, source));
                             default -> Stream.empty();
@@ -81,9 +84,10 @@ public record UsedNames(
                 .toList();
     }
 
-    private static UsedNames ofView(Bound.Define statement, ViewDef view, Catalog catalog, SourceDef source) {
+    private static UsedNames ofView(
+            Bound.Define statement, List<Reference> meanings, Catalog catalog, SourceDef source) {
         List<TableDef> named = namedIn(statement, source);
-        List<Enumeration> used = enumsIn(view.meanings().stream()
+        List<Enumeration> used = enumsIn(meanings.stream()
                 .flatMap(reference -> reference.columns().stream())
                 .map(Reference.Column::type));
         List<TableDef> tables = catalog.tablesOf(source.name()).stream()

@@ -118,6 +118,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
      * CREATE FUNCTION.
      *
      * @param results one without a name, or the columns of RETURNS TABLE
+     * @param quoted whether the body was a string
      * @param header the parameters, result and options, as SQL
      * @param text the body, as a query
      */
@@ -128,6 +129,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
             List<Column> results,
             boolean returnsSet,
             boolean strict,
+            boolean quoted,
             String header,
             String text)
             implements Unbound {}

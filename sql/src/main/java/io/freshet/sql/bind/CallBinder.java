@@ -115,22 +115,12 @@ final class CallBinder {
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));
         }
-        if (mayBeMade && made.fitsExactly(function, arguments)) {
+        if (mayBeMade && made.fitsBest(function, arguments)) {
             requirePlain(call);
             return made.value(function, arguments);
         }
-        Expr result;
-        try {
-            result = name.equals("grouping")
-                    ? aggregates().grouping(arguments)
-                    : context.resolver.function(name, arguments);
-        } catch (SqlException e) {
-            if (!mayBeMade
-                    || (e.state() != SqlState.UNDEFINED_FUNCTION && e.state() != SqlState.FEATURE_NOT_SUPPORTED)) {
-                throw e;
-            }
-            result = made.value(function, arguments);
-        }
+        Expr result =
+                name.equals("grouping") ? aggregates().grouping(arguments) : context.resolver.function(name, arguments);
         requirePlain(call);
         return result;
     }

@@ -7,6 +7,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.Signature;
 import io.freshet.expr.function.TypePattern;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
@@ -24,11 +25,15 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Subquery;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,6 +41,13 @@ import java.util.stream.IntStream;
 final class FunctionCalls {
     /** Each call nests its arguments within its body, and whatever walks an expression recurses. */
     private static final int MOST_DEPTH = 300;
+
+    /** What an argument adds to a function's fit. Each outweighs all the lesser ones together. */
+    private static final long EXACT = 1_000_000;
+
+    private static final long PREFERRED = 1_000;
+    private static final Set<TypeKind> PREFERRED_KINDS =
+            EnumSet.of(TypeKind.TEXT, TypeKind.FLOAT8, TypeKind.TIMESTAMPTZ, TypeKind.OID);
 
     private final Context context;
     private final Scope scope;
@@ -78,17 +90,30 @@ final class FunctionCalls {
         return List.copyOf(found.values());
     }
 
-    /** Whether one takes these very types, and none that PostgreSQL has built in does. Otherwise those come first. */
-    boolean fitsExactly(Name name, List<Expr> given) {
-        List<SqlType> types =
-                Lists.map(given, argument -> argument.type().withoutModifier().with(null));
-        return candidates(name).stream()
-                        .anyMatch(function -> function.signature().equals(types))
-                && Builtins.signatures(name.name()).stream()
-                        .noneMatch(signature -> signature.takes(types.size())
-                                && IntStream.range(0, types.size())
-                                        .allMatch(i -> signature.parameter(i) instanceof TypePattern.Exact exact
-                                                && exact.accepts(types.get(i))));
+    /** Whether one suits the arguments better than any that is built in. Of two with the same parameters, that comes first. */
+    boolean fitsBest(Name name, List<Expr> given) {
+        InlinedDef.Function best = candidates(name).stream()
+                .max(Comparator.comparingLong(function -> fit(function, given)))
+                .orElseThrow();
+        long own = fit(best, given);
+        boolean isTied = false;
+        for (Signature builtIn : Builtins.signatures(name.name())) {
+            List<TypePattern> parameters = !builtIn.takes(given.size())
+                    ? null
+                    : IntStream.range(0, given.size())
+                            .mapToObj(builtIn::parameter)
+                            .toList();
+            long other = parameters == null ? -1 : fit(parameters, given);
+            if (other > own || patternsOf(best).equals(parameters)) {
+                return false;
+            }
+            isTied |= other == own;
+        }
+        if (own >= 0 && isTied) {
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_FUNCTION, "function " + name + " is not unique for these arguments");
+        }
+        return own >= 0;
     }
 
     Expr value(Name name, List<Expr> given) {
@@ -161,7 +186,7 @@ final class FunctionCalls {
         if (!context.hasSession() && !context.definesView()) {
             context.requireSession(name + "()");
         }
-        TreeMap<Integer, List<InlinedDef.Function>> byFit = candidates(name).stream()
+        TreeMap<Long, List<InlinedDef.Function>> byFit = candidates(name).stream()
                 .collect(Collectors.groupingBy(function -> fit(function, given), TreeMap::new, Collectors.toList()));
         String call = name + "("
                 + String.join(
@@ -173,7 +198,12 @@ final class FunctionCalls {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + call + " does not exist");
         }
         List<InlinedDef.Function> best = byFit.lastEntry().getValue();
-        if (best.size() > 1) {
+        if (best.size() > 1
+                || leavesACategoryOpen(
+                        byFit.tailMap(byFit.lastKey() / PREFERRED * PREFERRED).values().stream()
+                                .flatMap(List::stream)
+                                .toList(),
+                        given)) {
             throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, "function " + call + " is not unique");
         }
         context.text.mention(
@@ -188,27 +218,48 @@ final class FunctionCalls {
     }
 
     /** Negative if it can't take these arguments. */
-    private static int fit(InlinedDef.Function function, List<Expr> given) {
+    private static long fit(InlinedDef.Function function, List<Expr> given) {
         List<ColumnDef> parameters = function.parameters();
         if (given.size() > parameters.size()
                 || (given.size() < parameters.size()
                         && parameters.get(given.size()).defaultValue() == null)) {
             return -1;
         }
-        int fit = 0;
+        return fit(patternsOf(function), given);
+    }
+
+    private static long fit(List<TypePattern> parameters, List<Expr> given) {
+        long fit = 0;
         for (int i = 0; i < given.size(); i++) {
             SqlType from = given.get(i).type();
-            SqlType to = parameters.get(i).type();
-            if (!Resolver.canCast(from, to, CastContext.IMPLICIT)) {
+            boolean isUnknown = from.kind() == TypeKind.UNKNOWN;
+            if (!(parameters.get(i) instanceof TypePattern.Exact(SqlType to))) {
+                if (!isUnknown && !parameters.get(i).accepts(from)) {
+                    return -1;
+                }
+            } else if (!Resolver.canCast(from, to, CastContext.IMPLICIT)) {
                 return -1;
+            } else if (isUnknown) {
+                fit += (to.kind().category() == 'S' ? 2 : 0) + (PREFERRED_KINDS.contains(to.kind()) ? 1 : 0);
+            } else {
+                fit += from.isSameType(to) ? EXACT : PREFERRED_KINDS.contains(to.kind()) ? PREFERRED : 0;
             }
-            fit += from.isSameType(to)
-                    ? 1000
-                    : to.kind() == TypeKind.TEXT
-                            ? 2
-                            : to.kind() == TypeKind.FLOAT8 || to.kind() == TypeKind.TIMESTAMPTZ ? 1 : 0;
         }
         return fit;
+    }
+
+    private static List<TypePattern> patternsOf(InlinedDef.Function function) {
+        return Lists.map(function.signature(), TypePattern.Exact::new);
+    }
+
+    /** A bare literal is taken for a string if it can be. Otherwise all the functions must agree on what kind of thing it is. */
+    private static boolean leavesACategoryOpen(List<InlinedDef.Function> functions, List<Expr> given) {
+        return IntStream.range(0, given.size())
+                .filter(i -> given.get(i).type().kind() == TypeKind.UNKNOWN)
+                .mapToObj(i -> Set.copyOf(Lists.<InlinedDef.Function, Character>map(
+                        functions,
+                        function -> function.signature().get(i).kind().category())))
+                .anyMatch(categories -> categories.size() > 1 && !categories.contains('S'));
     }
 
     private List<Expr> arguments(InlinedDef.Function function, List<Expr> given) {
@@ -230,7 +281,7 @@ final class FunctionCalls {
         context.references = new References(
                 context, function.query().references(), References.replannedIn(context), References.Purpose.INLINING);
         try {
-            return context.inlining.within(
+            Supplier<Selection> binder = () -> context.inlining.within(
                     function,
                     context.catalog(),
                     query -> bindBody(
@@ -240,6 +291,10 @@ final class FunctionCalls {
                             function.parameters(),
                             arguments,
                             function.columns()));
+            return function.quoted()
+                    ? binder.get()
+                    : context.resolver.asWritten(
+                            function.query().timeZone(), function.query().writtenAt(), binder);
         } finally {
             context.text = outerText;
             context.references = outerReferences;

@@ -132,6 +132,7 @@ final class InlinedBinder {
                 results,
                 create.returnsSet(),
                 create.strict(),
+                create.quoted(),
                 create.header(),
                 stored(create.text(), body.toInput(context, null).rel().toPlan(), false));
         return definitions.define(

@@ -140,7 +140,9 @@ final class ObjectBinder {
             objects.forEach(id -> names.requireOwner(catalog.object(id).orElseThrow()));
             return definitions.define(
                     "REASSIGN OWNED",
-                    Lists.map(objects, id -> new CatalogChange.SetProperty(new Property.Owner(id, heir))),
+                    objects.stream()
+                            .flatMap(id -> handOver(catalog.object(id).orElseThrow(), heir).stream())
+                            .toList(),
                     List.of());
         }
         names.requireSuperuser("drop all that a role owns");
@@ -225,7 +227,13 @@ final class ObjectBinder {
         }
         return object.kind() == ObjectKind.INDEX || catalog.rights().ownerOf(object.id()) == heir
                 ? List.of()
-                : List.of(new CatalogChange.SetProperty(new Property.Owner(object.id(), heir)));
+                : List.of(
+                        new CatalogChange.ChangeRole(new RoleChange.SetPrivileges(
+                                catalog.rights().ownerOf(object.id()),
+                                List.of(object.id()),
+                                List.of(Privilege.values()),
+                                false)),
+                        new CatalogChange.SetProperty(new Property.Owner(object.id(), heir)));
     }
 
     private List<CatalogChange> configure(long object, @Nullable String name, @Nullable String value) {

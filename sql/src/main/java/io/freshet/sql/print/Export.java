@@ -23,6 +23,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +132,17 @@ public final class Export {
         useZone(definition.query().timeZone());
         String query = QueryText.of(definition, catalog);
         if (definition instanceof InlinedDef.Function function) {
-            add("CREATE FUNCTION " + function.name().quoted() + function.header() + " AS\n" + literal(query));
+            // Its body may qualify its parameters by the name that it had.
+            QualifiedName first = query.toLowerCase(Locale.ROOT)
+                            .contains(Identifiers.quote(function.writtenName()).toLowerCase(Locale.ROOT) + ".")
+                    ? new QualifiedName(function.name().schema(), function.writtenName())
+                    : function.name();
+            add("CREATE FUNCTION " + first.quoted() + function.header()
+                    + (function.quoted() ? " AS\n" + literal(query) : "\nBEGIN ATOMIC " + query + "; END"));
+            if (!first.equals(function.name())) {
+                add("ALTER FUNCTION " + first.quoted() + list(Lists.map(function.signature(), SqlType::toString))
+                        + " RENAME TO " + Identifiers.quote(function.name().name()));
+            }
         } else {
             add("CREATE VIEW " + definition.name().quoted() + (definition.asInvoker() ? " WITH (security_invoker)" : "")
                     + " AS\n" + query);

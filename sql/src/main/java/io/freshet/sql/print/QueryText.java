@@ -15,6 +15,7 @@ import io.freshet.plan.Wording;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -122,7 +123,16 @@ public final class QueryText {
             }
         }
         boolean differs = !items.equals(Lists.map(present, column -> Identifiers.quote(column.name())));
+        // A new column would take a name from a parameter or an outer query.
+        String lower = sql.toLowerCase(Locale.ROOT);
+        boolean mayHide = present.stream()
+                .anyMatch(column -> !items.contains(Identifiers.quote(column.name()))
+                        && Pattern.compile(
+                                        "(?<!\\w)" + Pattern.quote(column.name().toLowerCase(Locale.ROOT)) + "(?!\\w)")
+                                .matcher(lower)
+                                .find());
         return isRenamed
+                        || mayHide
                         || (differs
                                 && !keepsWholeRows
                                 && TAKES_ALL_COLUMNS.matcher(sql).find())

@@ -29,6 +29,7 @@ final class FunctionParser {
         List<Statement.Column> results = isTable ? in.parenthesizedList(() -> typed(in.name())) : List.of(typed(""));
         StringBuilder header = new StringBuilder(in.textSince(first)).append(" LANGUAGE sql");
         boolean strict = false;
+        boolean quoted = false;
         String body = null;
         while (in.sees(Token.Kind.WORD)) {
             Token option = in.peek();
@@ -38,6 +39,7 @@ final class FunctionParser {
                     throw SqlException.unsupported("a function in the language " + language);
                 }
             } else if (body == null && (in.sees("as") || in.sees("return") || in.sees("begin"))) {
+                quoted = in.sees("as");
                 body = body();
             } else {
                 strict |= option();
@@ -50,7 +52,7 @@ final class FunctionParser {
         // They are the function's, and not the statement's.
         in.takeParameterCount();
         return new Statement.CreateFunction(
-                name, orReplace, parameters, results, returnsSet, strict, header.toString(), body);
+                name, orReplace, parameters, results, returnsSet, strict, quoted, header.toString(), body);
     }
 
     /** Whether it is STRICT. The others make no difference to a function that is always inlined. */

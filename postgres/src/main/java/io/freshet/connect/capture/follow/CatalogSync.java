@@ -157,13 +157,14 @@ final class CatalogSync {
         env.<Runnable>offload(
                 () -> {
                     try {
-                        List<CatalogChange.Replanned> views = Replanner.replan(
-                                catalog.withTables(source.name(), tables.definitions()),
-                                source.name(),
+                        CatalogChange change = Replanner.follow(
+                                catalog,
+                                source,
+                                tables.revision(),
+                                tables.definitions(),
                                 tables.lostIdentities(),
                                 () -> Description.newId(random));
-                        return () -> planned.complete(List.of(new CatalogChange.FollowTables(
-                                source.id(), tables.revision(), tables.definitions(), views)));
+                        return () -> planned.complete(List.of(change));
                     } catch (RuntimeException e) {
                         LOG.error("Planning the views of source {} failed", source.name(), e);
                         return () -> planned.completeExceptionally(e);
