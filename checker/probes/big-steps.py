@@ -1,0 +1,90 @@
+"""Big transactions, one after another, while workers, stores, replicas and gateways are killed and paused.
+
+Every answer of five views, to readers and to subscribers that stay or roam, must be PostgreSQL's for the version that it names.
+SEED, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
+"""
+
+import os
+import random
+import time
+
+import psycopg
+from harness import Cluster, Postgres, verdict
+from versions import Trial
+
+ROWS = 120_000
+VIEWS = {
+    "plain": "SELECT id, v || ' ' || note FROM {s}.t",
+    "cancelling": "SELECT v % 50000, note FROM {s}.t",
+    "joined": "SELECT t.id, d.name || t.note FROM {s}.t JOIN {s}.d ON d.id = t.k WHERE t.v % 3 > 0",
+    "grouped": "SELECT v % 40000, count(*) || ' ' || max(note) FROM {s}.t GROUP BY 1",
+    "unmatched": "SELECT t.id, coalesce(u.note, 'none') FROM {s}.t LEFT JOIN {s}.t u ON u.id = t.v WHERE t.id % 2 = 0",
+}
+TABLES = """CREATE TABLE {s}.t (id int PRIMARY KEY, k int, v int, note text); CREATE TABLE {s}.d (id int PRIMARY KEY, name text);
+    CREATE TABLE {s}.version (id int PRIMARY KEY, n int); CREATE TABLE {s}.ticks (id int PRIMARY KEY, n int)"""
+FIRST = """INSERT INTO {s}.d SELECT g, 'd' || g FROM generate_series(0, 99) g;
+    INSERT INTO {s}.version VALUES (1, 0); INSERT INTO {s}.ticks VALUES (1, 0)"""
+
+seed = int(os.environ.get("SEED", 1))
+draw, faults = random.Random(seed), random.Random(-seed)
+settings = [f"--set={each}" for each in os.environ.get("SETTINGS", "").split()]
+cluster = Cluster("--sources", "s", "--workers", "3", *settings, memory_mb=10000)
+oracle = Postgres().connect()
+for statement in TABLES, FIRST:
+    oracle.execute(statement.format(s="public"))
+    cluster.connect().execute(statement.format(s="s"))
+trial = Trial(cluster, allowed=("72000",))
+for name, query in VIEWS.items():
+    trial.define(name, query, "s", "version")
+trial.expect(oracle, "version", version := 0)
+
+
+def change():
+    low = draw.randrange(ROWS // 2)
+    high, n = low + draw.choice([10, 5000, ROWS // 4, ROWS // 2, ROWS // 2]), draw.randrange(1, 1000)
+    insert = f"""INSERT INTO {{s}}.t SELECT g, CASE WHEN g % 3 = 0 THEN 0 ELSE g % 100 END, g * {n} % {ROWS}, repeat('n', 60) || g % 7
+        FROM generate_series({low}, {high}) g ON CONFLICT DO NOTHING"""
+    where = f"WHERE id BETWEEN {low} AND {high}"
+    return draw.choice(
+        [
+            *[insert] * 3,
+            f"UPDATE {{s}}.t SET v = v + 1 {where}",
+            f"UPDATE {{s}}.t SET v = {low + high} - id {where}",
+            f"UPDATE {{s}}.t SET note = md5(note) || md5(id::text) {where}",
+            f"UPDATE {{s}}.d SET name = 'd{n}' || id",
+            f"DELETE FROM {{s}}.t {where}",
+            f"TRUNCATE {{s}}.t; {insert}",
+        ]
+    )
+
+
+def send(statement):
+    """Gives the statement's first row, or None if it failed."""
+    try:
+        with cluster.connect(random.choice([1, 2]), connect_timeout=5) as connection:
+            return connection.execute(statement).fetchone()
+    except psycopg.Error as error:
+        trial.errors[f"{error.sqlstate or 'broken'} a write failed"] += 1
+        time.sleep(2.5)
+
+
+def write():
+    global version
+    changes = "; ".join(change() for _ in range(draw.choice([1, 1, 2])))
+    statement = f"UPDATE {{s}}.version SET n = n + 1 RETURNING n; {changes}"
+    reached = send(statement.format(s="s"))
+    while not reached:
+        reached = send("UPDATE s.ticks SET n = n + 1 RETURNING n") and send("SELECT n FROM s.version")
+    if reached != (version,):
+        oracle.execute(statement.format(s="public"))
+        trial.expect(oracle, "version", version := version + 1)
+
+
+trial.watch()
+trial.repeat(write, 0.3)
+trial.repeat(lambda: send("UPDATE s.ticks SET n = n + 1 RETURNING n"), 0.03)
+trial.repeat(lambda: trial.strike(faults, ["worker", "worker", "store", "store", "replica", "gateway"]), 1)
+time.sleep(int(os.environ.get("SECONDS_OF_LOAD", 90)))
+problems = trial.finish()
+print(*problems[:10], sep="\n")
+verdict(not problems, f"{len(problems)} problems in {len(trial.answers)} answers about {version} transactions")
