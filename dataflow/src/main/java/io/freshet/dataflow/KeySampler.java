@@ -24,10 +24,12 @@ public final class KeySampler {
     private static final int LEAST_OF_A_BATCH = 2;
     private static final int MOST_OF_A_BATCH = 128;
     /**
-     * A key is hot if it has this share of its table's changes. Among n ranges, 1/n² is enough, since a few such keys
-     * that fall together already make their range the one that all the others wait for.
+     * A key is hot if it has this share of its table's changes. Among n ranges, 1/4n² is enough, since a few such keys
+     * that fall together already make their range the one that all the others wait for, and the next run may have twice the ranges.
      */
     private static final double HOT_SHARE = 0.15;
+
+    private static final double LEAST_HOT_SHARE = 0.003;
     /** Fewer sightings than this may be chance. */
     private static final int LEAST_SIGHTINGS = 12;
 
@@ -62,7 +64,7 @@ public final class KeySampler {
     private final RowReader reader = new RowReader();
 
     KeySampler(Program program, List<TableInput> inputs, int ranges) {
-        this.hotShare = Math.min(HOT_SHARE, 1.0 / ranges / ranges);
+        this.hotShare = Math.clamp(0.25 / ranges / ranges, LEAST_HOT_SHARE, HOT_SHARE);
         this.inputs = inputs;
         this.rowsFed = new long[inputs.size()];
         Set<Origin> keys = keyColumns(program);

@@ -16,6 +16,9 @@ final class RangeMemory {
     /** A slice tells of its growth in steps of this size, so that slices seldom touch what they share. */
     private static final long GRAIN_BYTES = 256 << 10;
 
+    /** With more, each keeps less of a structure on the heap. Otherwise enough slices would keep all of their state there. */
+    private static final int SLICES_WITH_WHOLE_STRUCTURES = 8;
+
     private static final long DISK_CHECK_NANOS = 200_000_000;
 
     private final Env env;
@@ -38,7 +41,8 @@ final class RangeMemory {
                 env.disk(),
                 work -> env.pool().execute(Pool.Priority.SPARE, work),
                 () -> Math.min(mostRoom, share.roomBytes()) / slices,
-                env.config().get(ClusterSetting.WORKER_STRUCTURE_BYTES),
+                env.config().get(ClusterSetting.WORKER_STRUCTURE_BYTES)
+                        / Math.ceilDiv(slices, SLICES_WITH_WHOLE_STRUCTURES),
                 env.config().get(ClusterSetting.WORKER_RANGE_DISK_BYTES));
     }
 

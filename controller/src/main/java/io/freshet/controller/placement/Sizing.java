@@ -19,11 +19,14 @@ final class Sizing {
     /** A merge must still suit if the group were this much bigger. */
     private static final double MERGE_MARGIN = 1.7;
 
-    /** A slice takes about half a second to fill so many rows, or for a step that changes them all. */
-    private static final long SLICE_ROWS = 125_000;
+    /** A slice takes about a second to fill so many rows, or for a step that changes them all. */
+    private static final long SLICE_ROWS = 200_000;
 
     /** Only a steady load gets more. With more, small steps lose more than big ones gain. */
-    private static final int MOST_SLICES_FOR_ROWS = 8;
+    private static final int MOST_SLICES_FOR_ROWS = 16;
+
+    /** A slice for each so much of its usual load lets a run take a burst of eight times that. */
+    private static final double SLICE_CORES = 0.125;
 
     /** Each slice needs room for its rows on their way, and for its own copy of what is broadcast. */
     private static final long SLICE_BYTES = 64 << 20;
@@ -69,7 +72,7 @@ final class Sizing {
                 .orElseThrow();
         Demand demand = demand(group).times(1.0 / seats.size());
         long forRows = Math.min(Math.ceilDiv(demand.rows(), SLICE_ROWS), MOST_SLICES_FOR_ROWS);
-        long wanted = Math.max(forRows, partsFor(demand.cores(), USUAL_CORES));
+        long wanted = Math.max(forRows, (long) (demand.cores() / SLICE_CORES));
         return Math.clamp(Math.min(wanted, each.rangeBytes() / SLICE_BYTES), 1, each.cores());
     }
 
@@ -87,8 +90,8 @@ final class Sizing {
     /** The same for the slices of a run on these workers. */
     boolean lacksSlices(Run run, List<Seat> seats) {
         int wanted = slices(run.group(), seats);
-        boolean areBusy = demand(run.group()).cores() > Capacity.MOST_SHARE * seats.size() * run.slices();
-        return wanted > 2 * run.slices() || (areBusy && wanted > run.slices());
+        boolean areBusy = demand(run.group()).cores() > 2 * SLICE_CORES * seats.size() * run.slices();
+        return wanted > (areBusy ? 1 : 2) * run.slices();
     }
 
     /** Whether a run with this many ranges would do with a third fewer. */

@@ -85,6 +85,24 @@ class RebalancingSimulationTest {
     }
 
     @Test
+    void aGroupThatOutgrowsItsWorkerIsHalvedWithNoStall() {
+        ClusterSimulationTest.runAll(MembershipSimulationTest.seeds(4), seed -> {
+            Scenario scenario = restless(seed, 1);
+            Operator operator = new Operator(scenario);
+            IntStream.range(operator.config().names(Role.WORKER).size(), 6).forEach(_ -> operator.join(Role.WORKER));
+            scenario.sim.runUntil(operator::isDone, LIMIT);
+            runUntilHolders(scenario, _ -> true);
+            scenario.checkFreshnessThroughout();
+            long groups =
+                    scenario.load().stream().map(RunLoad::group).distinct().count();
+
+            setPrices(scenario, DEAR);
+            runUntilHolders(scenario, runs -> runs.size() > groups);
+            scenario.check();
+        });
+    }
+
+    @Test
     void keepsThePromisesWhileRunsMoveUnderRandomFaults() {
         ClusterSimulationTest.runAll(
                 MembershipSimulationTest.seeds(4L * Runtime.getRuntime().availableProcessors()), seed -> {

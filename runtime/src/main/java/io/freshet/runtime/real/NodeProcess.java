@@ -97,6 +97,7 @@ public final class NodeProcess implements AutoCloseable {
         List<NettyEnv> loops = List.copyOf(host.loops);
         loops.forEach(NettyEnv::close);
         loops.forEach(loop -> loop.eventLoop().terminationFuture().awaitUninterruptibly());
+        host.pool.close();
         host.offloaded.close();
         folderLock.close();
         closed.countDown();

@@ -2,6 +2,7 @@ package io.freshet.runtime.real;
 
 import io.freshet.runtime.Pool;
 import io.freshet.runtime.Pool.Priority;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -66,6 +67,14 @@ final class ThreadPool implements Pool {
                 && chosen.getQueue().offer(guarded);
         if (!isTaken) {
             STARTER.execute(() -> chosen.execute(guarded));
+        }
+    }
+
+    /** Waits for the tasks that it has, and drops any that come later. */
+    void close() {
+        for (ThreadPoolExecutor each : List.of(prompt, bulk, spare)) {
+            each.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+            each.close();
         }
     }
 
