@@ -3,7 +3,7 @@
 Promise 5, and postgres.md: Freshet follows "a transaction of any size".
 Steps: follow a table of 3 million rows, and another that gets 50 commits a second. Update every row of the first in one statement.
 Expected: the other table's view is never over 2 s stale, and the first's shows the commit within 5 s. Got: 32 s for both.
-Control: CONTROL=1 follows with a subscription of PostgreSQL's instead. ROWS sets the size, and LAUNCHER names another build.
+Control: CONTROL=1 follows with a subscription of PostgreSQL's instead. ROWS and MEMORY_MB set the sizes, and LAUNCHER names another build.
 """
 
 import os
@@ -13,6 +13,7 @@ import time
 from harness import PORT, Cluster, Postgres, until, verdict
 
 ROWS = int(os.environ.get("ROWS", 3_000_000))
+MEMORY_MB = int(os.environ.get("MEMORY_MB", 64_000))
 SETTINGS = ["shared_buffers=1GB", "max_wal_size=4GB"]
 pg = Postgres(settings=SETTINGS)
 up = pg.connect()
@@ -30,7 +31,7 @@ if os.environ.get("CONTROL"):
     own, other = f"SELECT amount * {ROWS} FROM big WHERE id = 1", "SELECT count(*) FROM ticks"
 else:
     launcher = os.environ.get("LAUNCHER", "./freshet")
-    connect = Cluster("--sources", "", "--workers", "2", memory_mb=24000, launcher=launcher).connect
+    connect = Cluster("--sources", "", "--workers", "2", memory_mb=MEMORY_MB, launcher=launcher).connect
     db = connect()
     db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
     db.execute("CREATE MATERIALIZED VIEW own AS SELECT region, sum(amount) FROM s.big GROUP BY 1")

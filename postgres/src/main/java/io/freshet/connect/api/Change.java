@@ -24,6 +24,24 @@ public sealed interface Change {
     /** Part of a big transaction. No other comes before its {@link Seal}. */
     record Piece(byte[] edits, long committed) implements Change {}
 
+    /**
+     * Part of a transaction that has yet to end, so that little is left to do if it commits. Whole transactions may come between
+     * the parts. It changes only rows with keys, and is never adopted if another transaction has changed one of them since.
+     */
+    record Draft(byte[] edits) implements Change {}
+
+    /** The drafts so far count for nothing. This comes before any other transaction's pieces. */
+    record Withdrawal() implements Change {}
+
+    /** The drafts' transaction is the next to commit. The stream waits for {@link Connection#adopted}. */
+    record Adoption() implements Change {}
+
+    /**
+     * The upstream is shutting down, and can't say whether DDL came with the changes after the one position and up to the other.
+     * They are only to be kept, so that it can finish. The next connection looks for DDL before anything is shown.
+     */
+    record Unchecked(long after, long upto) implements Change {}
+
     /** The big transaction on its way deletes all the rows of a table that is one part. */
     record Truncation(long tableId, long committed) implements Change {}
 

@@ -23,6 +23,9 @@ public interface Connection {
      */
     void stream(Origin origin);
 
+    /** Answers a {@link Change.Adoption}. If the drafts don't count as the transaction's first pieces, all its edits must come again. */
+    void adopted(boolean counted);
+
     /** Has a batch come as soon as the stream has reached a position, and makes an idle upstream get there. */
     void expedite(long position);
 

@@ -112,12 +112,8 @@ public final class ChangeStream implements AutoCloseable {
                     SavepointOutcomes outcomes =
                             new SavepointOutcomes(job.sessions(), job.server(), run, () -> sendStatus(false));
                     try (Spill parts = new Spill(job.files());
-                            Lookahead ahead =
-                                    new Lookahead(job, rows, codePage, new Decoder(job, this::awaitRoom, codePage))) {
-                        read(ahead, new Reassembly(parts, outcomes, frame -> {
-                            ahead.accept(frame);
-                            sendStatus(false);
-                        }));
+                            Stages stages = new Stages(job, rows, codePage, this::awaitRoom, () -> sendStatus(false))) {
+                        read(stages.lookahead(), new Reassembly(parts, outcomes, stages));
                     } catch (Streaming.Impossible e) {
                         job.streaming().giveUp();
                         failure = e;

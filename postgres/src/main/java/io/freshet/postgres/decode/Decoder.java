@@ -13,10 +13,16 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads version 1 of {@code pgoutput}'s protocol, and puts each committed transaction into the outbox. */
+/** Reads {@code pgoutput}'s messages of whole transactions, and puts each into the outbox. */
 final class Decoder implements Lookahead.Next, Senders.Findings {
+    private static final Logger LOG = LoggerFactory.getLogger(Decoder.class);
     private static final int PIECE_BYTES = 128 << 10;
+
+    /** A transaction that goes in pieces ends a draft, which is worth avoiding. */
+    private static final int WHOLE_BYTES_BESIDE_A_DRAFT = 1 << 20;
 
     /** Waits until the outbox has room, and no look at the catalog is outstanding. */
     interface Room {
@@ -27,6 +33,7 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
     private final Overlap overlap;
     private final Outbox outbox;
     private final Room room;
+    private final Drafter drafter;
     private final Supplier<Standing> log;
     private final RowBuilder edits = new RowBuilder();
     private final Tuples tuples;
@@ -42,7 +49,8 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
     /** The most that the rows can come to which the log will add to these edits. */
     private long oldRowBytes;
 
-    Decoder(ChangeStream.Job job, Room room, @Nullable CodePage codePage) {
+    Decoder(ChangeStream.Job job, Room room, Drafter drafter, @Nullable CodePage codePage) {
+        this.drafter = drafter;
         this.tuples = new Tuples(codePage);
         this.log = job.log();
         this.outbox = job.outbox();
@@ -98,6 +106,24 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
         }
     }
 
+    /** Has the draft taken for the start of the transaction that has just begun. Returns false if it can't be. */
+    boolean adopt(Draft draft) throws SQLException, InterruptedException {
+        if (taken || !draft.isForPresentTables()) {
+            return false;
+        }
+        drafter.close();
+        outbox.askForAdoption();
+        room.await();
+        inPieces = outbox.wasAdopted();
+        if (inPieces) {
+            LOG.info(
+                    "Transaction {} was {}% logged when it committed",
+                    Integer.toUnsignedString(xid),
+                    100L * draft.end().blocks() / (draft.parts().blocks() + 1));
+        }
+        return inPieces;
+    }
+
     /** The server has sent every transaction that committed up to here, unless it is in the middle of one. */
     private void onProgress(long position) {
         if (!inTransaction) {
@@ -151,24 +177,20 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
         EditEncoder encoder = sender.encoder();
         if (type == 'I' && encoder != null && tuples.after().hasUnchanged()) {
             enter(sender.table(), encoder, completion);
-        } else if (!encode(type, encoder, edits)
+        } else if (!tuples.encode(type, encoder, edits)
                 && !doubted.contains(sender.table().id())) {
             // A new label of an enum brings no Relation message. The edit is the same under either description.
             if (!senders.isDescribedAfter(commitStart)) {
                 lookAgain();
             }
             Senders.Sender now = senders.of(oid);
-            if (sender.encoder() == null || now == null || !encode(type, now.encoder(), new RowBuilder())) {
+            if (sender.encoder() == null || now == null || !tuples.encode(type, now.encoder(), new RowBuilder())) {
                 doubt(sender.table(), "a change to it does not suit its description");
             }
         }
-        if (type != 'I' && sender.encoder() != null) {
-            oldRowBytes += 2L
-                    * Math.max(
-                            sender.encoder().widestRow(),
-                            log.get().widestRow(sender.table().id()));
-        }
-        if (edits.length() >= PIECE_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
+        oldRowBytes += sender.oldRowBytes(type, log.get());
+        if (edits.length() >= (drafter.isDrafting() ? WHOLE_BYTES_BESIDE_A_DRAFT : PIECE_BYTES)
+                || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
             finishPiece();
         }
     }
@@ -179,7 +201,7 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
             return;
         }
         RowBuilder sent = new RowBuilder();
-        Changes edit = encode((byte) 'I', encoder, sent) ? Changes.of(sent.toBytes()) : null;
+        Changes edit = tuples.encode((byte) 'I', encoder, sent) ? Changes.of(sent.toBytes()) : null;
         Slice row = edit != null && edit.next() ? edit.newRow() : null;
         if (row != null && !Edits.unchangedPlaces(row).isEmpty()) {
             row = completion == null ? null : completion.applyTo(table, row);
@@ -193,19 +215,6 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
         }
         encoder.expectUnsent(row.length());
         Edits.insert(edits, table.id(), edit.key(), row);
-    }
-
-    /** Returns false if the change could not have been made to the table as the encoder knows it. */
-    private boolean encode(byte type, @Nullable EditEncoder encoder, RowBuilder out) {
-        if (encoder == null) {
-            return false;
-        }
-        switch (type) {
-            case 'D' -> encoder.delete(tuples.before(), out);
-            case 'I' -> encoder.insert(tuples.after(), out);
-            default -> encoder.update(tuples.old(), tuples.after(), out);
-        }
-        return !encoder.wasSurprised();
     }
 
     private void onTruncate(Frame frame) throws SQLException, InterruptedException {
@@ -224,6 +233,7 @@ final class Decoder implements Lookahead.Next, Senders.Findings {
     }
 
     private void finishPiece() throws SQLException, InterruptedException {
+        drafter.withdraw();
         inPieces = true;
         outbox.add(new Outbox.Piece(edits.toBytes(), commitStart), edits.length());
         edits.clear();

@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -9,6 +10,19 @@ record Frame(byte[] bytes) {
     static final int HEADER_BYTES = 25;
 
     private static final int REPLY_WANTED_AT = 17;
+
+    /** Reads what {@link #writeTo} wrote. */
+    static Frame readFrom(ByteBuffer packed) {
+        byte[] bytes = new byte[packed.getInt()];
+        packed.get(bytes);
+        return new Frame(bytes);
+    }
+
+    void writeTo(ByteArrayOutputStream packed) {
+        packed.writeBytes(
+                ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).array());
+        packed.writeBytes(bytes);
+    }
 
     boolean isKeepalive() {
         return bytes[0] != 'w';

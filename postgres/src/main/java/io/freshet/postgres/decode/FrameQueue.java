@@ -34,9 +34,7 @@ final class FrameQueue {
     }
 
     void add(Frame frame) {
-        last.writeBytes(
-                ByteBuffer.allocate(Integer.BYTES).putInt(frame.bytes().length).array());
-        last.writeBytes(frame.bytes());
+        frame.writeTo(last);
         added++;
         if (last.size() >= BLOCK_BYTES) {
             blocks.add(spill.keep(takeLast()));
@@ -47,19 +45,10 @@ final class FrameQueue {
         if (!first.hasRemaining()) {
             first = ByteBuffer.wrap(blocks.isEmpty() ? takeLast() : spill.take(blocks.remove()));
         }
-        byte[] bytes = new byte[first.getInt()];
-        first.get(bytes);
+        Frame frame = Frame.readFrom(first);
         first = first.hasRemaining() ? first : ByteBuffer.allocate(0);
         removed++;
-        return new Frame(bytes);
-    }
-
-    void clear() {
-        blocks.forEach(spill::drop);
-        blocks.clear();
-        last.reset();
-        first = ByteBuffer.allocate(0);
-        removed = added;
+        return frame;
     }
 
     private byte[] takeLast() {

@@ -65,6 +65,10 @@ final class Lookahead implements AutoCloseable {
         return entrants.isGathering();
     }
 
+    boolean holdsNothing() {
+        return held.isEmpty();
+    }
+
     void lookUp() throws SQLException, InterruptedException {
         entrants.lookUp();
         release();

@@ -26,6 +26,9 @@ public final class Outbox {
 
     public record Whole(Change.Transactions commits) implements Item {}
 
+    /** It concerns a draft, and needs no look at the catalog. */
+    public record Drafting(Change change) implements Item {}
+
     /** Part of a big transaction. */
     public record Piece(byte[] edits, long committed) implements Item {}
 
@@ -83,6 +86,8 @@ public final class Outbox {
     private @Nullable Mark mark;
     private boolean woken;
     private boolean awaitsLook;
+    private boolean awaitsAdoption;
+    private boolean adopted;
     private volatile Tables tables = Tables.NONE;
 
     /** Forgets what was decoded. Decoding starts again after this position. */
@@ -93,6 +98,13 @@ public final class Outbox {
         decoded = head;
         itemised = head;
         awaitsLook = false;
+        awaitsAdoption = false;
+    }
+
+    public synchronized void adopted(boolean counted) {
+        adopted = counted;
+        awaitsAdoption = false;
+        notifyAll();
     }
 
     public void decodeFor(Tables latest) {
@@ -161,12 +173,39 @@ public final class Outbox {
         wake();
     }
 
-    /** Returns false if decoding still can't go on after this long. */
-    synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
-        if (awaitsLook || bytes >= MOST_BYTES) {
+    void draft(byte[] piece) {
+        add(new Drafting(new Change.Draft(piece)), piece.length);
+    }
+
+    void withdraw() {
+        add(new Drafting(new Change.Withdrawal()), 0);
+    }
+
+    /** There is no room until this is answered. */
+    synchronized void askForAdoption() {
+        add(new Drafting(new Change.Adoption()), 0);
+        awaitsAdoption = true;
+        wake();
+    }
+
+    synchronized boolean wasAdopted() {
+        return adopted;
+    }
+
+    /** Returns whether less than a batch is waiting, after this long at most. */
+    synchronized boolean awaitSlack(Duration patience) throws InterruptedException {
+        if (bytes >= BATCH_BYTES) {
             TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
         }
-        return !awaitsLook && bytes < MOST_BYTES;
+        return bytes < BATCH_BYTES;
+    }
+
+    /** Returns false if decoding still can't go on after this long. */
+    synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
+        if (awaitsLook || awaitsAdoption || bytes >= MOST_BYTES) {
+            TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
+        }
+        return !awaitsLook && !awaitsAdoption && bytes < MOST_BYTES;
     }
 
     /** Waits this long, unless a verdict is or comes to be waiting for more to be decoded. */

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,12 +19,25 @@ import org.jspecify.annotations.Nullable;
  * is known to have committed.
  */
 final class Reassembly {
-    /** The savepoints of this many bytes of changes are asked about together. */
-    private static final int BATCH_BYTES = 2 << 20;
-
     /** Takes keepalives, and the frames of whole transactions in the order of their commits. */
     interface Next {
         void accept(Frame frame) throws SQLException, InterruptedException;
+
+        /** An open transaction has another block. */
+        default void onBlock(Parts parts) {}
+
+        /** A transaction has committed. Says how much of it has been drafted, if any. */
+        default Draft.@Nullable Extent endDraft(Parts parts) {
+            return null;
+        }
+
+        /** Returns whether its draft counts, now that the transaction has begun. */
+        default boolean adopt(Parts parts) throws SQLException, InterruptedException {
+            return false;
+        }
+
+        /** Gives up a transaction's draft, if it has one that doesn't count. */
+        default void withdraw(Parts parts) {}
     }
 
     interface Outcomes {
@@ -37,7 +49,7 @@ final class Reassembly {
     private record Arrival(long number, Frame frame) {}
 
     /** A transaction that has been sent in part, and the last Relation message for each of its relations. */
-    private record Open(FrameQueue frames, SequencedMap<Long, Arrival> described) {}
+    private record Open(Parts parts, SequencedMap<Long, Arrival> described) {}
 
     private final Spill spill;
     private final Outcomes outcomes;
@@ -72,8 +84,8 @@ final class Reassembly {
         } else {
             switch (frame.type()) {
                 case 'S' ->
-                    receiving = open.computeIfAbsent(
-                            frame.xid(), _ -> new Open(new FrameQueue(spill), new LinkedHashMap<>()));
+                    receiving =
+                            open.computeIfAbsent(frame.xid(), _ -> new Open(new Parts(spill), new LinkedHashMap<>()));
                 case 'c' -> commit(frame);
                 case 'A' -> abort(frame);
                 case 'B' -> begin(frame);
@@ -92,21 +104,28 @@ final class Reassembly {
             case 'R' -> {
                 Frame relation = frame.withoutXid();
                 transaction.described().putLast(relation.relation(), new Arrival(arrivals++, relation));
-                transaction.frames().add(frame);
+                add(transaction.parts(), frame);
             }
-            case 'I', 'U', 'D', 'T' -> transaction.frames().add(frame);
+            case 'I', 'U', 'D', 'T' -> add(transaction.parts(), frame);
             default -> {} // Types and origins say nothing that is needed.
         }
-        if (spill.isFull()) {
-            throw new Streaming.Impossible(
-                    "a capture node's disk has no room for a transaction that has yet to commit");
+    }
+
+    private void add(Parts parts, Frame frame) throws SQLException {
+        if (parts.add(frame)) {
+            if (spill.isFull()) {
+                throw new Streaming.Impossible(
+                        "a capture node's disk has no room for a transaction that has yet to commit");
+            }
+            next.onBlock(parts);
         }
     }
 
     private void abort(Frame frame) {
         Open transaction = frame.abortsAll() ? open.remove(frame.xid()) : null;
         if (transaction != null) {
-            transaction.frames().clear();
+            next.withdraw(transaction.parts());
+            transaction.parts().drop();
         }
     }
 
@@ -116,9 +135,25 @@ final class Reassembly {
         if (transaction == null) {
             return;
         }
+        Parts parts = transaction.parts();
+        Draft.Extent drafted = next.endDraft(parts);
         boolean begun = false;
-        while (!transaction.frames().isEmpty()) {
-            for (Frame frame : nextKept(transaction.frames(), commit.xid())) {
+        int block = 0;
+        if (drafted != null
+                && !drafted.writers().isEmpty()
+                && rolledBack(drafted.writers(), commit.xid()).isEmpty()) {
+            begun = true;
+            begin(commit.asBegin());
+            if (next.adopt(parts)) {
+                block = drafted.blocks();
+                for (Frame relation : drafted.relations()) {
+                    next.accept(relation);
+                }
+            }
+        }
+        next.withdraw(parts);
+        for (parts.endBlock(); block < parts.blocks(); block++) {
+            for (Frame frame : kept(parts.block(block), commit.xid())) {
                 if (!begun && frame.type() != 'R') {
                     begun = true;
                     begin(commit.asBegin());
@@ -133,6 +168,7 @@ final class Reassembly {
         if (begun) {
             next.accept(commit.asCommit());
         }
+        parts.drop();
         transaction.described().forEach((relation, own) -> {
             Arrival other = inForce.get(relation);
             if (other == null || other.number() < own.number()) {
@@ -144,20 +180,18 @@ final class Reassembly {
     }
 
     /** A Relation message is kept whatever became of its savepoint, since the server may not send it again. */
-    private List<Frame> nextKept(FrameQueue frames, int xid) throws SQLException, InterruptedException {
-        List<Frame> batch = new ArrayList<>();
-        IntSet savepoints = new IntOpenHashSet();
-        for (long bytes = 0; bytes < BATCH_BYTES && !frames.isEmpty(); ) {
-            Frame frame = frames.remove();
-            batch.add(frame);
-            savepoints.add(frame.xid());
-            bytes += frame.bytes().length;
-        }
+    private List<Frame> kept(List<Frame> block, int xid) throws SQLException, InterruptedException {
+        IntSet undone = rolledBack(IntOpenHashSet.toSet(block.stream().mapToInt(Frame::xid)), xid);
+        return block.stream()
+                .filter(frame -> frame.type() == 'R' || !undone.contains(frame.xid()))
+                .map(Frame::withoutXid)
+                .toList();
+    }
+
+    private IntSet rolledBack(IntSet writers, int xid) throws SQLException, InterruptedException {
+        IntSet savepoints = new IntOpenHashSet(writers);
         savepoints.remove(xid);
-        IntSet undone = savepoints.isEmpty() ? savepoints : outcomes.rolledBack(savepoints);
-        batch.removeIf(frame -> frame.type() != 'R' && undone.contains(frame.xid()));
-        batch.replaceAll(Frame::withoutXid);
-        return batch;
+        return savepoints.isEmpty() ? savepoints : outcomes.rolledBack(savepoints);
     }
 
     private void begin(Frame begin) throws SQLException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Layout;
@@ -27,8 +28,14 @@ final class Senders {
      *
      * @param encoder null if they can't be trusted to be the table's as it is described
      * @param filtered whether the publication has a row filter on some of the table
+     * @param keyed whether its rows have a key
      */
-    record Sender(Followed table, @Nullable EditEncoder encoder, boolean filtered) {}
+    record Sender(Followed table, @Nullable EditEncoder encoder, boolean filtered, boolean keyed) {
+        /** The most that the rows can come to which the log will add to a change of this type. */
+        long oldRowBytes(byte type, Standing log) {
+            return type == 'I' || encoder == null ? 0 : 2L * Math.max(encoder.widestRow(), log.widestRow(table.id()));
+        }
+    }
 
     /** What a message shows besides how to read its relation. */
     interface Findings {
@@ -146,7 +153,8 @@ final class Senders {
         return new Sender(
                 table,
                 fits && names != null ? table.encoderFor(oid, names) : null,
-                table.published().leaves().stream().anyMatch(leaf -> leaf.filter() != 0));
+                table.published().leaves().stream().anyMatch(leaf -> leaf.filter() != 0),
+                !table.keyOf(oid).isEmpty());
     }
 
     /**

@@ -31,7 +31,7 @@ final class Spill implements AutoCloseable {
         this.newFile = newFile;
     }
 
-    Kept keep(byte[] bytes) {
+    synchronized Kept keep(byte[] bytes) {
         if (memoryBytes + bytes.length > MEMORY_BYTES) {
             latest = latest == null || latest.size() >= FILE_BYTES ? newFile.get() : latest;
             BlockFile.Block block = latest.append(bytes, bytes.length);
@@ -45,24 +45,31 @@ final class Spill implements AutoCloseable {
     }
 
     /** Whether the disk has had no room, so that memory holds more than it should. */
-    boolean isFull() {
+    synchronized boolean isFull() {
         return memoryBytes > MEMORY_BYTES;
     }
 
     /** @throws SQLException if the disk has damaged it. The server can send it again. */
-    byte[] take(Kept kept) throws SQLException {
+    synchronized byte[] read(Kept kept) throws SQLException {
         byte[] bytes = switch (kept) {
             case InMemory(byte[] held) -> held;
             case InFile(BlockFile file, BlockFile.Block block) -> file.read(block);
         };
-        drop(kept);
         if (bytes == null) {
             throw new SQLException("a capture node's disk has damaged changes that were waiting there");
         }
         return bytes;
     }
 
-    void drop(Kept kept) {
+    byte[] take(Kept kept) throws SQLException {
+        try {
+            return read(kept);
+        } finally {
+            drop(kept);
+        }
+    }
+
+    synchronized void drop(Kept kept) {
         switch (kept) {
             case InMemory(byte[] held) -> memoryBytes -= held.length;
             case InFile(BlockFile file, BlockFile.Block _) -> {
@@ -75,7 +82,7 @@ final class Spill implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         files.keySet().forEach(BlockFile::close);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.server.CodePage;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,19 @@ final class Tuples {
             newFields.readTuple(message.position(message.position() + (hasOld ? 1 : 0)), codePage);
         }
         return this;
+    }
+
+    /** Adds the edit. Returns false if the change could not have been made to the table as the encoder knows it. */
+    boolean encode(byte type, @Nullable EditEncoder encoder, RowBuilder out) {
+        if (encoder == null) {
+            return false;
+        }
+        switch (type) {
+            case 'D' -> encoder.delete(before(), out);
+            case 'I' -> encoder.insert(after(), out);
+            default -> encoder.update(old(), after(), out);
+        }
+        return !encoder.wasSurprised();
     }
 
     /** What was sent of the old row, if anything. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands decoded changes to capture. After a batch has been decoded and before it is handed over, its server is asked for its
@@ -61,6 +62,10 @@ final class BatchReader {
     private long handedOver;
     private long witnessed;
     private boolean begun;
+    private Outbox.Batch taken = new Outbox.Batch(List.of(), 0, 0, false);
+
+    /** How the server was found to be shutting down. */
+    private @Nullable SQLException shutdown;
 
     BatchReader(
             Workbench bench,
@@ -96,6 +101,47 @@ final class BatchReader {
     }
 
     Observation.Batch next() throws SQLException, Stall, InterruptedException {
+        if (shutdown != null) {
+            check(stream, bench.source());
+            return unchecked(bench.outbox().take(HASTE), shutdown);
+        }
+        taken = new Outbox.Batch(List.of(), handedOver, witnessed, false);
+        try {
+            return checked();
+        } catch (SQLException e) {
+            if (!begun
+                    || !watch.isOnPrimary()
+                    || tables.takeOrigin() != null
+                    || !Sessions.isOutage(e)
+                    || !pending.sessions().isShuttingDown(server, e)) {
+                throw e;
+            }
+            shutdown = e;
+            return unchecked(taken, e);
+        }
+    }
+
+    /**
+     * A primary that shuts down ends every session but the stream's, and waits until that has confirmed its last commit. If the stream
+     * leaves first, {@code pg_upgrade} refuses the slot. A primary's timeline can't change meanwhile.
+     */
+    private Observation.Batch unchecked(Outbox.Batch batch, SQLException failure) throws SQLException {
+        if (batch.awaitsLook()
+                || batch.items().stream()
+                        .anyMatch(item -> item instanceof Outbox.Truncation
+                                || item instanceof Outbox.Doubt
+                                || item instanceof Outbox.Stranger)) {
+            throw failure;
+        }
+        List<Change> changes = Stream.concat(
+                        Stream.of(new Change.Unchecked(handedOver, batch.upto())),
+                        batch.items().stream().flatMap(BatchReader::changeOf))
+                .toList();
+        handedOver = batch.upto();
+        return new Observation.Batch(null, null, changes, witnessed);
+    }
+
+    private Observation.Batch checked() throws SQLException, Stall, InterruptedException {
         List<Change> changes = new ArrayList<>();
         if (begun) {
             requireNoReasonToLeave();
@@ -110,6 +156,7 @@ final class BatchReader {
         }
         boolean awaited = bench.outbox().expected() > handedOver;
         Outbox.Batch batch = bench.outbox().take(begun ? awaited ? HASTE : PATIENCE : Duration.ZERO);
+        taken = batch;
         if (awaited && batch.upto() == handedOver) {
             bench.hastener().nudge();
         }
@@ -141,6 +188,7 @@ final class BatchReader {
         return switch (item) {
             case Outbox.Whole(Change.Transactions commits) -> Stream.of(commits);
             case Outbox.Piece(byte[] edits, long committed) -> Stream.of(new Change.Piece(edits, committed));
+            case Outbox.Drafting(Change change) -> Stream.of(change);
             case Outbox.Seal(Mark mark) -> Stream.of(new Change.Seal(mark));
             case Outbox.Truncation(long tableId, long committed, long _) ->
                 Stream.of(new Change.Truncation(tableId, committed));

@@ -24,8 +24,6 @@ final class Lookout {
     /** A leader that has been replaced can open more sessions before it hears of that. */
     private static final Duration SWEEP_PERIOD = Duration.ofSeconds(10);
 
-    private static final String TOO_MANY_CONNECTIONS = "53300";
-
     private final SourceDef.Server server;
     private final Sessions sessions;
     private final Slot slot;
@@ -38,7 +36,7 @@ final class Lookout {
     private long finishedNanos = System.nanoTime();
     private long sweepAtNanos = System.nanoTime();
 
-    /** @param onLost called when the server closes the session, or stays silent for long */
+    /** @param onLost called when the session breaks, unless the server is shutting down and will end the others itself */
     Lookout(SourceDef.Server server, Sessions sessions, Slot slot, LeaderMark mark, Hold hold, Runnable onLost) {
         this.server = server;
         this.sessions = sessions;
@@ -61,7 +59,9 @@ final class Lookout {
                 }
             } catch (SQLException e) {
                 finish(latest(), Sessions.describe(e), System.nanoTime());
-                onLost.run();
+                if (!sessions.isShuttingDown(server, e)) {
+                    onLost.run();
+                }
                 rest();
             }
         }
@@ -100,7 +100,7 @@ final class Lookout {
         try {
             return sessions.openForReplication(server, TIMEOUT);
         } catch (SQLException e) {
-            if (!TOO_MANY_CONNECTIONS.equals(e.getSQLState()) || !isSweepDue()) {
+            if (!Sessions.isCrowded(e) || !isSweepDue()) {
                 throw e;
             }
             try (Session ordinary = sessions.open(server, TIMEOUT)) {

@@ -63,6 +63,11 @@ final class PostgresConnection implements Connection {
     }
 
     @Override
+    public void adopted(boolean counted) {
+        bench.outbox().adopted(counted);
+    }
+
+    @Override
     public void expedite(long position) {
         bench.outbox().expect(position);
     }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a slot just behind the log's head on each standby that is not being read, so that changing to one needs no new
- * snapshot, and keeps none on a primary that is not being read.
+ * snapshot, and keeps none on a primary that is not being read. A source that is stopped for good keeps none at all.
  */
 final class SpareSlots {
     private static final Logger LOG = LoggerFactory.getLogger(SpareSlots.class);
@@ -60,7 +60,9 @@ final class SpareSlots {
                         .filter(run -> origin != null && origin.hasSeen(run.startedAt()))
                         .orElse(null);
                 try {
-                    if (read != null && !read.equals(seen) && mayTouch(survey, seen, now.head())) {
+                    if (seen.slot() != null && isStopped(now)) {
+                        giveUp(seen);
+                    } else if (read != null && !read.equals(seen) && mayTouch(survey, seen, now.head())) {
                         keep(seen, read, now.head(), round % PERIODS_BETWEEN_ADVANCES == 0);
                     }
                 } catch (Stall e) {
@@ -86,6 +88,21 @@ final class SpareSlots {
         return seen.standby()
                 ? survey.continues(seen, head)
                 : logged != null && !seen.timeline().isAfter(logged.timeline());
+    }
+
+    private boolean isStopped(Standing log) {
+        return log.stop() != null
+                && log.origin() != null
+                && log.origin().resyncs() == bench.source().resyncs();
+    }
+
+    /** Only a new snapshot can go on, and that makes its own slot. Whoever leads after a RESYNC ends this session. */
+    private void giveUp(Sighting seen) throws SQLException, Stall, InterruptedException {
+        try (Session session = sessions.open(seen.server(), TIMEOUT)) {
+            bench.confirmForSlot();
+            slot.drop(session);
+            LOG.info("Dropped the slot {} on {}, since its source is stopped", slot.name(), seen.server());
+        }
     }
 
     private void keep(Sighting seen, Sighting read, long head, boolean advance)

@@ -2,8 +2,10 @@ package io.freshet.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.SqlState;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
+import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -96,6 +98,18 @@ public final class Sessions implements AutoCloseable {
     /** Whether the server had no connection or WAL sender free. */
     public static boolean isCrowded(SQLException failure) {
         return "53300".equals(failure.getSQLState());
+    }
+
+    /** Whether that is why a session has failed. A server that has fallen silent is not asked. */
+    public boolean isShuttingDown(SourceDef.Server server, SQLException failure) {
+        if (closed || failure.getCause() instanceof SocketTimeoutException) {
+            return false;
+        }
+        try (Session _ = open(server, Duration.ofSeconds(1))) {
+            return false;
+        } catch (SQLException e) {
+            return SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState());
+        }
     }
 
     /** Closes them, and has the server give up whatever they are waiting for. */

@@ -101,7 +101,7 @@ final class Checkpoints {
 
     private void startEmpty(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
         Database empty = Replica.emptyDatabase(env);
-        done.accept(empty, List.of(new ReplicaLog.Mark(0, empty.point().head(), log.nowMicros())));
+        done.accept(empty, List.of(new ReplicaLog.Mark(0, empty.point().head(), log.nowMicros(), null)));
     }
 
     private final class Reader {

@@ -6,12 +6,14 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +34,16 @@ final class ReplicaLog {
     private static final long MARK_BYTES = 2 << 20;
     private static final Duration SCRUB_PAUSE = Duration.ofMillis(50);
 
-    /** A point from which the disk can be searched, and when the entry before it arrived. */
-    record Mark(long sequence, long head, long wallMicros) {}
+    /**
+     * A point from which the disk can be searched, and when the entry before it arrived.
+     *
+     * @param amidPieces true if a big transaction had begun and not ended; else null
+     */
+    record Mark(
+            long sequence,
+            long head,
+            long wallMicros,
+            @Nullable Boolean amidPieces) {}
 
     /** One record on disk, under its entry's sequence number. */
     record Stored(int version, long wallMicros, CommittedEntry entry) {}
@@ -47,6 +57,7 @@ final class ReplicaLog {
     /** In order, and never empty. The first is where the kept log starts. */
     private final List<Mark> marks = new ArrayList<>();
 
+    private @Nullable Boolean amidPieces;
     private long bytesSinceMark;
     private long bytesAdded;
 
@@ -71,6 +82,7 @@ final class ReplicaLog {
         }
         window.reset(from);
         marks.addAll(saved);
+        amidPieces = saved.getLast().amidPieces();
         recoverNextPage(replay, done);
     }
 
@@ -102,7 +114,8 @@ final class ReplicaLog {
         pages.clear();
         window.reset(point);
         marks.clear();
-        marks.add(new Mark(point.sequence(), point.head(), nowMicros()));
+        marks.add(new Mark(point.sequence(), point.head(), nowMicros(), null));
+        amidPieces = null;
     }
 
     void truncateAfter(LogPoint point) {
@@ -111,6 +124,7 @@ final class ReplicaLog {
         pages.clear();
         window.reset(point);
         marks.removeIf(mark -> mark.sequence() > point.sequence());
+        amidPieces = marks.getLast().amidPieces();
     }
 
     /** Gives up the entries up to the last mark that is not after this sequence number. */
@@ -233,11 +247,17 @@ final class ReplicaLog {
     private void remember(Stored stored) {
         CommittedEntry entry = stored.entry();
         window.add(entry);
+        switch (entry.entry()) {
+            case LogEntry.Piece _ -> amidPieces = true;
+            case LogEntry.Seal _, LogEntry.SparseSeal _, LogEntry.Discard _ -> amidPieces = null;
+            default -> {}
+        }
         bytesAdded += entry.byteSize();
         bytesSinceMark += entry.byteSize();
         if (bytesSinceMark >= MARK_BYTES
+                || !Objects.equals(amidPieces, marks.getLast().amidPieces())
                 || Math.abs(stored.wallMicros() - marks.getLast().wallMicros()) >= MARK_MICROS) {
-            marks.add(new Mark(entry.point().sequence(), entry.point().head(), stored.wallMicros()));
+            marks.add(new Mark(entry.point().sequence(), entry.point().head(), stored.wallMicros(), amidPieces));
             bytesSinceMark = 0;
         }
     }

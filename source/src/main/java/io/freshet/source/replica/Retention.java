@@ -40,6 +40,10 @@ final class Retention {
                                 && marks.get(first + 1).head() <= neededAfter))) {
             first++;
         }
+        // A big transaction is as old as its commit, which may come long after its first pieces.
+        while (first > forced && marks.get(first).amidPieces() != null) {
+            first--;
+        }
         return marks.get(first);
     }
 }

@@ -226,12 +226,24 @@ public final class Database implements MapOwner {
         for (long tableId : piece.emptiedTables()) {
             staged.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), true));
         }
-        Changes.of(piece.changes()).forEach((tableId, key, oldRow, newRow) -> {
-            if (!staged.containsKey(tableId)) {
-                staged.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), false));
+        Changes ahead = Changes.of(piece.changes());
+        Changes change = Changes.of(piece.changes());
+        long[] places = new long[Table.MOST_EXPECTED];
+        for (int expected = 0; change.next(); expected--) {
+            Overlay overlay = staged.get(change.tableId());
+            if (overlay == null) {
+                overlay = Overlay.expecting(change.tableId(), Changes.of(piece.changes()), false);
+                staged.put(change.tableId(), overlay);
             }
-            staged.get(tableId).write(key, oldRow != null, newRow);
-        });
+            // A captured transaction's keys come in no order, so each would miss the cache by itself.
+            if (expected == 0) {
+                while (expected < places.length && ahead.next()) {
+                    places[expected++] = ahead.key().place();
+                }
+                overlay.prefetch(places, expected);
+            }
+            overlay.write(change.key(), change.oldRow() != null, change.newRow());
+        }
         tables.values().forEach(Table::catchUpOnMerging);
     }
 

@@ -245,7 +245,7 @@ public final class Table implements MapOwner {
         if (purged) {
             return;
         }
-        if (overlay.hidesTable() || rowCount == 0) {
+        if (overlay.hidesTable() || (rowCount == 0 && overlay.onlyInserts())) {
             // There was no row to delete, so the overlay has no tombstone and can be the base.
             restore(overlay.entries, List.of(), overlay.entries.size());
             indexes.replaceAll(index -> new ColumnIndex(index.column()));

@@ -13,6 +13,8 @@ enum Flaw {
     IGNORES_PROMOTIONS,
     /** A chunk is logged before the stream has passed it. */
     LETS_CHUNKS_OVERTAKE,
+    /** Sends no edit again that it has drafted, whatever capture has done with those. */
+    TRUSTS_DRAFTS,
     /** A chunk need not see a commit that has been decoded. */
     IGNORES_INVISIBLE_COMMITS,
     /** A pinned snapshot is taken to see every commit up to a position. */

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +50,11 @@ final class ModelConnection implements Connection {
     private ModelDescription tables;
     private long position;
     private boolean closed;
+
+    /** Whether the drafts so far are of a transaction that will be rolled back. */
+    private boolean doomed;
+
+    private ModelCluster.@Nullable Commit adopting;
 
     ModelConnection(ModelConnector.ModelLink link, Standing log, Consumer<Observation> observer) {
         this.link = link;
@@ -110,6 +116,13 @@ final class ModelConnection implements Connection {
                     changes,
                     link.ticket);
         });
+    }
+
+    @Override
+    public void adopted(boolean counted) {
+        ModelCluster.Commit commit = Objects.requireNonNull(adopting);
+        adopting = null;
+        seal(commit, counted || link.flaw == Flaw.TRUSTS_DRAFTS ? List.of() : commit.work.writes());
     }
 
     @Override
@@ -246,7 +259,7 @@ final class ModelConnection implements Connection {
     }
 
     private void decode() {
-        if (cluster.isDecodingStalled) {
+        if (cluster.isDecodingStalled || adopting != null || (random.nextInt(4) == 0 && draft())) {
             return;
         }
         List<ModelCluster.Commit> small = new ArrayList<>();
@@ -256,19 +269,54 @@ final class ModelConnection implements Connection {
                 continue;
             }
             addWhole(small, small.isEmpty() ? position : small.getLast().position);
+            withdrawDoomed();
             if (commit.work.truncates()) {
                 decoded.add(new Change.Piece(new byte[0], commit.position - 1));
                 decoded.add(new Change.Truncation(
                         tables.named(commit.work.altered().name()).table().id(), commit.position - 1));
             }
-            commit.work
-                    .writes()
-                    .forEach(write -> decoded.add(new Change.Piece(
-                            addEdit(commit, write, new RowBuilder()).toBytes(), commit.position - 1)));
-            decoded.add(new Change.Seal(new Mark(commit.position - 1, commit.position, commit.xid, 0)));
-            position = commit.position;
+            seal(commit, commit.work.writes());
         }
         addWhole(small, cluster.decodable());
+    }
+
+    /** Drafts the latest transaction ahead of the others, and returns true if it is to be adopted. If not, its rows are soon written again. */
+    private boolean draft() {
+        List<ModelCluster.Commit> earlier = new ArrayList<>(cluster.between(position, cluster.decodable()));
+        ModelCluster.Commit last = earlier.isEmpty() ? null : earlier.removeLast();
+        if (last == null
+                || last.work.altered() != null
+                || last.work.writes().stream()
+                        .anyMatch(write -> !last.tables.get(write.table()).keyed())) {
+            return false;
+        }
+        withdrawDoomed();
+        last.work
+                .writes()
+                .forEach(write -> decoded.add(
+                        new Change.Draft(addEdit(last, write, new RowBuilder()).toBytes())));
+        doomed = random.nextInt(4) == 0
+                || earlier.stream().anyMatch(commit -> commit.work.truncates() || last.work.conflictsWith(commit.work));
+        if (!doomed) {
+            addWhole(earlier, earlier.isEmpty() ? position : earlier.getLast().position);
+            decoded.add(new Change.Adoption());
+            adopting = last;
+        }
+        return !doomed;
+    }
+
+    private void withdrawDoomed() {
+        if (doomed) {
+            decoded.add(new Change.Withdrawal());
+            doomed = false;
+        }
+    }
+
+    private void seal(ModelCluster.Commit commit, List<ModelTable.Write> unsent) {
+        unsent.forEach(write -> decoded.add(
+                new Change.Piece(addEdit(commit, write, new RowBuilder()).toBytes(), commit.position - 1)));
+        decoded.add(new Change.Seal(new Mark(commit.position - 1, commit.position, commit.xid, 0)));
+        position = commit.position;
     }
 
     private void addWhole(List<ModelCluster.Commit> commits, long upto) {

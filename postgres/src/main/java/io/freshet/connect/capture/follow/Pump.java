@@ -5,6 +5,7 @@ import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Observation;
+import io.freshet.connect.api.Stall;
 import io.freshet.connect.capture.log.Command;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.source.log.Changes;
@@ -21,6 +22,7 @@ final class Pump {
     private final Connection connection;
     private final Copier copier;
     private final TableKeeper keeper;
+    private final Drafts drafts;
     private long witnessed;
 
     /** Changes up to here may be for tables that have since been replaced. */
@@ -31,6 +33,7 @@ final class Pump {
         this.connection = connection;
         this.copier = new Copier(attempt, connection);
         this.keeper = new TableKeeper(attempt, link, connection, copier);
+        this.drafts = new Drafts(attempt, this::isCalm);
         attempt.afterEachCommand(copier::wake);
     }
 
@@ -58,6 +61,7 @@ final class Pump {
             keeper.onQuiet();
             take.run();
         } else {
+            drafts.giveUp();
             outdatedUntil = batch.described().decodedAfter();
             keeper.follow(batch.described(), false, take);
         }
@@ -88,6 +92,19 @@ final class Pump {
                 case Change.Seal(Mark mark) -> {
                     copier.onCommit(attempt.head(), mark.end(), mark.xid());
                     attempt.append(new Command.Seal(mark.end(), mark.xid(), mark));
+                }
+                case Change.Draft(byte[] edits) -> drafts.add(edits);
+                case Change.Withdrawal _ -> drafts.withdraw();
+                case Change.Adoption _ -> {
+                    boolean counted = drafts.adopt();
+                    attempt.whenApplied(() -> connection.adopted(counted));
+                }
+                case Change.Unchecked(long after, long upto) -> {
+                    if (!isCalm()) {
+                        attempt.end(Stall.waiting("the server is shutting down"));
+                        return;
+                    }
+                    attempt.log.doubtBetween(after, upto);
                 }
                 case Change.Gap(long after, long upto) -> attempt.log.doubtBetween(after, upto);
                 case Change.Truncation(long id, long committed) -> {
@@ -150,6 +167,10 @@ final class Pump {
             edits = kept.toBytes();
         }
         attempt.append(new Command.Commits(whole.positions(), whole.ids(), ends, edits, whole.upto(), whole.mark()));
+    }
+
+    private boolean isCalm() {
+        return takesAll() && copier.tableIds().isEmpty();
     }
 
     private boolean takesAll() {

@@ -10,6 +10,7 @@ import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
@@ -37,7 +38,12 @@ final class CapturedTables {
         record V1(EarlierStanding standing) implements Preface {}
 
         @Tag(2)
-        record V2(Standing standing, Revision.Snapshot snapshot, long soundFrom, List<PartCopy> copies)
+        record V2(
+                Standing standing,
+                Revision.Snapshot snapshot,
+                long soundFrom,
+                List<PartCopy> copies,
+                @Nullable Long spoiled)
                 implements Preface {}
     }
 
@@ -64,17 +70,19 @@ final class CapturedTables {
                             stop),
                     Revision.Snapshot.NONE,
                     origin == null ? 0 : origin.describedAt(),
-                    List.of());
+                    List.of(),
+                    null);
         }
     }
 
     private static final LogPoint START = new LogPoint(0, 0, 0);
 
+    private final Pool pool;
     private final EntryWindow window;
     private final Housekeeper housekeeper;
     private final PartCopies copies = new PartCopies();
     private Database database = new Database(Database.Use.REPLICA, START);
-    private Resolver resolver = new Resolver(database, copies, Map.of());
+    private Resolver resolver = new Resolver(database, copies, Map.of(), null);
     private Revision.Snapshot snapshot = Revision.Snapshot.NONE;
     private long soundFrom;
     private long lastCommit;
@@ -85,6 +93,7 @@ final class CapturedTables {
     private @Nullable String stop;
 
     CapturedTables(Env env, Storage storage) {
+        this.pool = env.pool();
         this.window = EntryWindow.ofVoter(env);
         this.housekeeper = new Housekeeper(env, storage, () -> database);
     }
@@ -137,8 +146,8 @@ final class CapturedTables {
 
     Checkpoint checkpoint() {
         DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT).after(window);
-        Deque<byte[]> preface = new ArrayDeque<>(
-                List.of(Preface.CODEC.encode(new Preface.V2(standing(), snapshot, soundFrom, copies.all()))));
+        Deque<byte[]> preface = new ArrayDeque<>(List.of(Preface.CODEC.encode(
+                new Preface.V2(standing(), snapshot, soundFrom, copies.all(), resolver.spoiled()))));
         return new Checkpoint() {
             @Override
             public byte @Nullable [] nextPiece() {
@@ -161,7 +170,7 @@ final class CapturedTables {
         // The old tables go first, so that the heap need not hold both.
         install(
                 new Database(Database.Use.REPLICA, START),
-                new Preface.V2(Standing.EMPTY, Revision.Snapshot.NONE, 0, List.of()));
+                new Preface.V2(Standing.EMPTY, Revision.Snapshot.NONE, 0, List.of(), null));
         DatabaseLoader loader = new DatabaseLoader(Database.Use.REPLICA);
         return new Restore() {
             private Preface.@Nullable V2 preface;
@@ -203,6 +212,7 @@ final class CapturedTables {
         return switch (command) {
             case Command.Commits _,
                     Command.Piece _,
+                    Command.Draft _,
                     Command.Seal _,
                     Command.Follow _,
                     Command.Fill _,
@@ -220,10 +230,16 @@ final class CapturedTables {
                 mark = commits.mark() == null || resolver.misfit() != null ? mark : commits.mark();
                 yield noteMisfit(entry);
             }
-            case Command.Piece piece -> noteMisfit(resolver.piece(piece.edits()));
+            case Command.Piece piece -> noteMisfit(resolver.piece(piece.edits(), pool));
+            case Command.Draft draft -> resolver.draft(draft.edits(), pool);
             case Command.Fill fill -> database.defines(fill.tableId()) ? noteMisfit(resolver.fill(fill.edits())) : null;
-            case Command.Load load -> resolver.load(load.edits());
+            case Command.Load load -> resolver.load(load.edits(), pool);
             case Command.Sweep sweep -> resolver.sweep(sweep);
+            case Command.Seal _
+            when resolver.spoiled() != null -> {
+                blame(resolver.spoiled());
+                yield resolver.discard();
+            }
             case Command.Seal seal -> {
                 mark = seal.mark();
                 yield seal(seal.position());
@@ -272,7 +288,7 @@ final class CapturedTables {
                 origin = null;
                 yield null;
             }
-            case Command.Discard _ -> new LogEntry.Discard();
+            case Command.Discard _ -> resolver.discard();
             case Command.Define define -> {
                 resolver.define(define.table().id());
                 yield new LogEntry.Define(define.table());
@@ -337,11 +353,15 @@ final class CapturedTables {
     }
 
     private LogEntry noteMisfit(LogEntry entry) {
-        misfitTable = resolver.misfit();
+        blame(resolver.misfit());
+        return entry;
+    }
+
+    private void blame(@Nullable Long tableId) {
+        misfitTable = tableId;
         invalid = misfitTable == null
                 ? null
                 : "a change to " + database.table(misfitTable) + " does not fit the rows that were copied";
-        return entry;
     }
 
     private LogEntry seal(long position) {
@@ -358,7 +378,7 @@ final class CapturedTables {
         copies.clear();
         preface.copies().forEach(copies::put);
         database = restored;
-        resolver = new Resolver(restored, copies, standing.widestRows());
+        resolver = new Resolver(restored, copies, standing.widestRows(), preface.spoiled());
         lastCommit = standing.lastCommit();
         origin = standing.origin();
         invalid = standing.invalid();

@@ -32,6 +32,10 @@ public sealed interface Command {
     @Tag(2)
     record Piece(byte[] edits) implements Command {}
 
+    /** Part of a big transaction that may yet be discarded. If it doesn't fit the rows, only a {@link Seal} stops the log. */
+    @Tag(40)
+    record Draft(byte[] edits) implements Command {}
+
     /** Commits the pieces and sweeps since the last seal or discard. */
     @Tag(3)
     record Seal(long position, int xid, @Nullable Mark mark) implements Command {}

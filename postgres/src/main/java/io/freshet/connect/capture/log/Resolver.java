@@ -7,16 +7,14 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
+import io.freshet.runtime.Pool;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
-import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +35,13 @@ final class Resolver {
     private final RowBuilder changes = new RowBuilder();
     private final RowBuilder scratch = new RowBuilder();
     private @Nullable Long misfit;
+    private @Nullable Long spoiled;
 
     private Map<Long, Integer> widestRows;
     private final Long2IntMap widest = new Long2IntOpenHashMap();
 
-    Resolver(Database database, PartCopies copies, Map<Long, Integer> widestRows) {
+    Resolver(Database database, PartCopies copies, Map<Long, Integer> widestRows, @Nullable Long spoiled) {
+        this.spoiled = spoiled;
         this.copies = copies;
         this.sweeper = new Sweeper(database, copies);
         this.database = database;
@@ -63,6 +63,17 @@ final class Resolver {
     @Nullable
     Long misfit() {
         return misfit;
+    }
+
+    /** The table whose rows the drafts so far don't fit, or have ceased to. */
+    @Nullable
+    Long spoiled() {
+        return spoiled;
+    }
+
+    LogEntry.Discard discard() {
+        spoiled = null;
+        return new LogEntry.Discard();
     }
 
     void define(long tableId) {
@@ -166,36 +177,41 @@ final class Resolver {
             public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
                 Changes.append(changes, tableId, key, oldRow, newRow);
                 database.write(tableId, key, oldRow, newRow);
+                Overlay drafted = database.staged(tableId);
+                if (drafted != null && drafted.covers(key)) {
+                    spoiled = tableId;
+                }
             }
         };
     }
 
-    LogEntry.Piece piece(byte[] edits) {
-        Long2ObjectMap<Overlay> own = new Long2ObjectOpenHashMap<>();
-        start();
-        resolve(Changes.of(edits), new Rows() {
-            @Override
-            public @Nullable Slice get(long tableId, Slice key) {
-                Overlay written = own.get(tableId);
-                Overlay top = written != null && written.covers(key) ? written : database.staged(tableId);
-                Table table = database.table(tableId);
-                return top == null ? table.get(key) : top.get(key, table);
-            }
+    LogEntry.Piece piece(byte[] edits, Pool pool) {
+        long[] tables = resolvePiece(edits, pool).tableIds();
+        return new LogEntry.Piece(emptyAmong(tables), changes.toBytes());
+    }
 
-            @Override
-            public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
-                Changes.append(changes, tableId, key, oldRow, newRow);
-                own.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, oldRow != null, newRow);
-            }
-        });
-        return new LogEntry.Piece(emptyAmong(own.keySet().longStream().sorted().toArray()), changes.toBytes());
+    /** Other commits may yet fill a table that is empty now, so a draft never stands in for one. */
+    LogEntry.@Nullable Piece draft(byte[] edits, Pool pool) {
+        if (spoiled == null) {
+            resolvePiece(edits, pool);
+            spoiled = misfit;
+        }
+        return spoiled == null ? new LogEntry.Piece(new long[0], changes.toBytes()) : null;
+    }
+
+    private PieceRows resolvePiece(byte[] edits, Pool pool) {
+        start();
+        PieceRows rows = new PieceRows(database, edits, changes);
+        rows.findAll(pool);
+        resolve(Changes.of(edits), rows);
+        return rows;
     }
 
     /** A snapshot's rows are all of one table, and each key comes once, if it has keys. */
-    LogEntry.Piece load(byte[] edits) {
+    LogEntry.Piece load(byte[] edits, Pool pool) {
         Changes first = Changes.of(edits);
         if (first.next() && isDigest(first)) {
-            return piece(edits);
+            return piece(edits, pool);
         }
         start();
         long[] tables = {};

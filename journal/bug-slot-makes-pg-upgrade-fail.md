@@ -1,0 +1,14 @@
+# The slot made `pg_upgrade` fail
+
+**How it showed.** After a clean shutdown of a busy primary, `pg_upgrade` refused the slot, which had not confirmed the last commits.
+
+**Cause.** A primary that shuts down ends every session but those that stream, and waits for them. Freshet checks the catalog behind each batch on another session, so it took that one's end for a failure, and left.
+
+**Fix.** If a new login is told that the server is shutting down, the last batches are logged unchecked, and so confirmed. No moment falls in them, and the next connection looks for DDL before it gives any.
+A batch that needs the catalog to be understood still ends the stream, and so does a copy in progress, which would take its chunks for checked.
+
+Confirming without logging was rejected: every restart of a busy primary would then have cost a new snapshot.
+
+**Test.** `PostgresSlotsTest`.
+
+**Cost.** A shutdown waits for Freshet's log, as it does for any subscriber.
