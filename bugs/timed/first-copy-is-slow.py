@@ -56,8 +56,9 @@ db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')
 assert until(lambda: db.execute("SELECT state FROM freshet.sources").fetchone()[0] == "streaming", 300)
 took, used = time.monotonic() - began, cpu_seconds() - used
 disk = int(subprocess.run(["du", "-sm", cluster.dir], capture_output=True, text=True).stdout.split()[0])
-totals = "SELECT count(*), sum(amount), max(at), sum(length(note)) FROM "
-assert db.execute(totals + "s.t").fetchall() == up.execute(totals + "t").fetchall()
+totals = "SELECT count(*), sum(amount), max(at), sum(length(note)) AS letters FROM "
+db.execute(f"CREATE MATERIALIZED VIEW v AS {totals} s.t")
+assert db.execute("TABLE v").fetchall() == up.execute(totals + "t").fetchall()
 verdict(
     took <= 8 and used <= 100,
     f"{pages * 8 // 1024} MB took {took:.1f} s, {used:.0f} CPU s and {disk} MB of disk; plain COPY took {plain:.1f} s",

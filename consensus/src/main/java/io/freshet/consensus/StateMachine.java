@@ -38,6 +38,11 @@ public interface StateMachine<R> extends MapOwner {
      */
     default void onLeadershipGained(long term) {}
 
+    /** Whether its commands are mostly new rows for now. A checkpoint would then be as big as the log that it replaces. */
+    default boolean isLoading() {
+        return false;
+    }
+
     /** This member no longer leads. Its undecided proposals are reported as unknown right after this call. */
     default void onLeadershipLost() {}
 }

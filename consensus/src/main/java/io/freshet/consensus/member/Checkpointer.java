@@ -123,7 +123,7 @@ final class Checkpointer {
     private void startIfDue() {
         CheckpointLog.Manifest latest = checkpoints.latest();
         long lastBytes = latest == null ? 0 : latest.bytes();
-        boolean due = requested || logBytes >= checkpoints.logBytesDue(leastLogBytes) * stretch;
+        boolean due = requested || logBytes >= checkpoints.logBytesDue(leastLogBytes, machine.isLoading()) * stretch;
         if (!due || paused || writing || !applier.isBetweenEntries() || (latest != null && isHeld(latest))) {
             return;
         }

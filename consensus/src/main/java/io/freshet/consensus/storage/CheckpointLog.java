@@ -1,5 +1,6 @@
 package io.freshet.consensus.storage;
 
+import io.freshet.consensus.StateMachine;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
@@ -24,6 +25,8 @@ public final class CheckpointLog {
     private static final int BYTES_PER_SYNC = 2 << 20;
     private static final long SHORT_LOG_BYTES = 96 << 20;
     private static final int BYTES_PER_LOG_BYTE = 8;
+    private static final int LOADING_STRETCH = 64;
+    private static final long LOADING_LOG_BYTES = 2L << 30;
     private static final Duration REST = Duration.ofMillis(50);
     private static final Codec<Part> PARTS = Codec.of(Part.class);
 
@@ -120,10 +123,15 @@ public final class CheckpointLog {
     /**
      * How much log makes the next checkpoint due. Replaying takes several times as long for each byte as loading, so the log
      * may be as long as a small checkpoint, but only a part of a big one.
+     *
+     * @param loading see {@link StateMachine#isLoading}
      */
-    public long logBytesDue(long least) {
+    public long logBytesDue(long least, boolean loading) {
         long bytes = latest == null ? 0 : latest.bytes();
-        return Math.max(least, Math.min(bytes, SHORT_LOG_BYTES + bytes / BYTES_PER_LOG_BYTE));
+        long due = Math.max(least, Math.min(bytes, SHORT_LOG_BYTES + bytes / BYTES_PER_LOG_BYTE));
+        return loading
+                ? Math.max(due, Math.min(LOADING_LOG_BYTES, LOADING_STRETCH * Math.min(least, LOADING_LOG_BYTES)))
+                : due;
     }
 
     /** Reads a few pieces from this one on. The result is null if the checkpoint is damaged or has been replaced. */

@@ -66,7 +66,8 @@ final class Segment {
         for (Entry entry : entries) {
             int start = out.position();
             byte[] plain = entry.payload();
-            byte[] compressed = plain.length < compressedFromBytes ? plain : Zstd.compress(plain);
+            byte[] compressed =
+                    plain.length < compressedFromBytes || !entry.compressible() ? plain : Zstd.compress(plain);
             boolean isSmaller = compressed.length < plain.length;
             byte[] payload = isSmaller ? compressed : plain;
             out.putInt(0).put(isSmaller ? COMPRESSED : PLAIN).putInt(payload.length);

@@ -17,7 +17,11 @@ import java.util.function.Consumer;
  */
 public final class SegmentLog {
     /** One record. */
-    public record Entry(long key, byte[] payload) {}
+    public record Entry(long key, byte[] payload, boolean compressible) {
+        public Entry(long key, byte[] payload) {
+            this(key, payload, true);
+        }
+    }
 
     /** What a read found. */
     public sealed interface Page {
@@ -93,9 +97,14 @@ public final class SegmentLog {
 
     /** Adds a record with a key above the last. The array must not be changed afterwards. */
     public void append(long key, byte[] payload) {
+        append(key, payload, true);
+    }
+
+    /** The same, for an entry that may not be worth compressing. */
+    public void append(long key, byte[] payload, boolean compressible) {
         Check.that(key > lastKey, "key %d does not follow %d", key, lastKey);
         lastKey = key;
-        Entry entry = new Entry(key, payload);
+        Entry entry = new Entry(key, payload, compressible);
         backlogBytes += Segment.sizeOf(entry);
         next.appendedBytes += Segment.sizeOf(entry);
         submit(() -> files.append(entry));

@@ -89,7 +89,10 @@ final class Checkpoints {
             log.discardUpTo(Math.min(start.sequence(), savedSequence));
         }
         long grown = log.bytesAdded() - logBytesAtLast;
-        if (writer == null && (inTheWay || holdsDroppedFiles || grown >= files.logBytesDue(leastLogBytes))) {
+        if (writer == null
+                && (inTheWay
+                        || holdsDroppedFiles
+                        || grown >= files.logBytesDue(leastLogBytes, database.isBeingCopied()))) {
             logBytesAtLast = log.bytesAdded();
             holdsDroppedFiles = false;
             Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));

@@ -2,6 +2,7 @@ package io.freshet.source.state;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.Upstream;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
@@ -108,6 +109,13 @@ public final class Database implements MapOwner {
     /** Notes that the big transaction on its way keeps a row as it is. Other copies of the log need not know. */
     public void stageUnchanged(long tableId, Slice key, Slice row) {
         staged.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, true, row);
+    }
+
+    /** Whether a captured table is being filled. */
+    public boolean isBeingCopied() {
+        return tables.values().stream()
+                .map(Table::definition)
+                .anyMatch(table -> table != null && table.copiedAt() == Upstream.COPYING);
     }
 
     /** Whether the log has defined this table. */

@@ -74,6 +74,11 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     }
 
     @Override
+    public boolean isLoading() {
+        return tables.isCopying();
+    }
+
+    @Override
     public Checkpoint checkpoint() {
         return tables.checkpoint();
     }

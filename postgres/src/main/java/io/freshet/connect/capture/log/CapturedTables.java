@@ -111,6 +111,10 @@ final class CapturedTables {
                 resolver.head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, mark, stop);
     }
 
+    boolean isCopying() {
+        return !copies.isEmpty();
+    }
+
     List<PartCopy> copies() {
         return copies.all();
     }

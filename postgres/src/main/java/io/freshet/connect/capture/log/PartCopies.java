@@ -20,6 +20,10 @@ final class PartCopies {
         return List.copyOf(byId.values());
     }
 
+    boolean isEmpty() {
+        return byId.isEmpty();
+    }
+
     /** Whether a table that can be read has yet to take some rows, or to lose them. */
     boolean anyBeside() {
         return beside > 0;

@@ -12,6 +12,7 @@ import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
+import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * that the server changed a table without saying so. Then nothing of its transaction takes effect.
  */
 final class Resolver {
+
+    private static final int PREFETCHED = 32;
 
     private final Database database;
     private final PartCopies copies;
@@ -143,10 +146,19 @@ final class Resolver {
     LogEntry.Fill chunk(Command.Chunk chunk) {
         start();
         PartCopy copy = copies.withId(chunk.copy());
+
+        // Such inserts are their own changes, unless they are for a table of the copy's own.
+        int untouched = copy.beside() || copy.part().counted() || hasRows(copy.gone()) || hasRows(copy.partial())
+                ? 0
+                : insertWhileNew(copy.tableId(), chunk.edits());
+        if (untouched == chunk.edits().length) {
+            return new LogEntry.Fill(chunk.edits());
+        }
+        changes.addEncoded(chunk.edits(), 0, untouched);
         Confluence confluence = new Confluence(copy, stored());
         BinaryOperator<Slice> complete =
                 (partial, row) -> measured(copy.tableId(), complete(copy.tableId(), partial, row));
-        for (Changes insert = Changes.of(chunk.edits()); insert.next(); ) {
+        for (Changes insert = new Changes(chunk.edits(), untouched, chunk.edits().length); insert.next(); ) {
             confluence.fill(
                     insert.key(),
                     measured(copy.tableId(), Check.notNull(insert.newRow(), "a chunk's row")),
@@ -154,6 +166,33 @@ final class Resolver {
                     complete);
         }
         return new LogEntry.Fill(changes.toBytes());
+    }
+
+    /** Makes inserts until one's key is in use, and says where that one starts. Many misses of the cache at once take little longer than one. */
+    private int insertWhileNew(long tableId, byte[] inserts) {
+        Table table = database.table(tableId);
+        long[] places = new long[PREFETCHED];
+        Changes ahead = Changes.of(inserts);
+        Changes insert = Changes.of(inserts);
+        for (int count = PREFETCHED; count == PREFETCHED; ) {
+            for (count = 0; count < PREFETCHED && ahead.next(); count++) {
+                places[count] = ahead.key().place();
+            }
+            table.prefetch(places, count);
+            for (int i = 0; i < count && insert.next(); i++) {
+                Slice key = insert.key();
+                if (table.get(key) != null) {
+                    return insert.start();
+                }
+                table.write(key, null, measured(tableId, Check.notNull(insert.newRow(), "a chunk's row")));
+            }
+        }
+        return inserts.length;
+    }
+
+    private boolean hasRows(long tableId) {
+        Table table = database.find(tableId);
+        return table != null && table.rowCount() > 0;
     }
 
     LogEntry.Fill purge(Command.Purge purge) {
