@@ -1,6 +1,6 @@
 # Frequent DDL on one table stalls every view of its source
 
-**Open** (`frequent-ddl-on-one-table-stalls-every-view`).
+Script: `hang/frequent-ddl-on-one-table-stalls-every-view`.
 
 **How it showed.** A tester who had not written the code dropped and made a published table 20 times a second, on a busy machine. A view over another table fell 29.9 s behind in 30 s, and 8.3 s in another run.
 With no pause between the statements, it stood still for all 15 s in three runs of three, and in one with `TRUNCATE`. With that table unpublished it was 0.3 s behind.
@@ -8,5 +8,13 @@ With no pause between the statements, it stood still for all 15 s in three runs 
 **Cause, by reading.** At each change of any table, `TableKeeper.follow` moves the source's one `describedAt` to the server's present position, and `Verdicts` refuses every moment before that.
 So while the next statement comes before a pass of `Pump` has ended, no moment is accepted.
 
-**Why it is open.** No fix was attempted. The catalog is read as it is now and not as it was at a position, so that refusal is what keeps a view from showing a table in a shape that it didn't have yet.
-A moment is the whole source's, and a fix must make it hold for some tables only. A mistake there gives wrong rows, where this is a stall.
+**Fix.** That refusal keeps a view from showing a table in a shape that it didn't have yet, so it is needed only for a table that keeps its id and can be read.
+
+- A table that is new, gone or being copied no longer costs a moment.
+- One that is altered three times over 600 ms, with no moment in between, is set aside until it is calm. Its views are frozen, and it keeps its rows.
+- The decoder waited for a look at the catalog for each unknown relation, so it could take about 20 a second. It now waits only for one that is newer than its description.
+- Each `TRUNCATE` waited for the log to be applied, to count the table's rows. It goes by the last count.
+
+**Test.** `CopySimulationTest.aTableThatIsAlteredWithoutAPauseStallsNoOther`.
+
+**Left.** DDL without a pause on a table that has partitions or children still stalls the source, since the watch for members that came and went can't say which parent stirred.

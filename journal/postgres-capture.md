@@ -44,4 +44,4 @@ At first a dropped column that a view read stopped the whole source, and any dou
 ## A new snapshot
 
 It is one big transaction. Rows equal to the stored ones are noted by the voters and not logged, and a sweep deletes what the snapshot did not
-bring. So views take only the difference, and their subscribers stay connected. It can't be resumed, as an exported snapshot ends with its session.
+bring. So views take only the difference, and their subscribers stay connected. It could not be resumed, as an exported snapshot ends with its session. [Chunks](capture-in-chunks.md) have replaced that.

@@ -326,7 +326,8 @@ final class Leadership {
             stores.declare(
                     declaredVersion,
                     state.catalog().runningViews().stream().map(ViewRef::of).toList(),
-                    state.catalog().replacements().closed());
+                    state.catalog().replacements().closed(),
+                    state.catalog().replacements().frozen());
         }
     }
 

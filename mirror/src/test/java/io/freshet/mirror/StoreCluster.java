@@ -94,7 +94,7 @@ final class StoreCluster {
     void declare(List<ViewDef> views) {
         long version = ++catalogVersion;
         controller.execute(
-                () -> admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of()));
+                () -> admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of(), List.of()));
     }
 
     FakeWorker startWorker(int number, List<ViewDef> views, long rank) {

@@ -91,8 +91,11 @@ public final class Catalog {
                 }
                 case CatalogEntry.Table(TableDef table) -> add(table);
                 case CatalogEntry.View named when named.stage() == CatalogEntry.Kind.VIEW -> views.put(named.view());
-                case CatalogEntry.View _, CatalogEntry.Request _, CatalogEntry.Closing _, CatalogEntry.Ending _ ->
-                    replacements.load(entry);
+                case CatalogEntry.View _,
+                        CatalogEntry.Request _,
+                        CatalogEntry.Closing _,
+                        CatalogEntry.Frozen _,
+                        CatalogEntry.Ending _ -> replacements.load(entry);
                 case CatalogEntry.Index(IndexDef index) -> indexes.put(index.id(), index);
                 case CatalogEntry.Role(RoleDef role) -> allRoles.add(role);
                 case CatalogEntry.Schema(SchemaDef schema) -> add(schema);
@@ -598,9 +601,13 @@ public final class Catalog {
     public Catalog switched() {
         Map<Long, Frontier> closing = new HashMap<>();
         replacements.drafts().stream()
-                .filter(replacements::isClosing)
+                .filter(replacements::isInevitable)
                 .forEach(draft -> closing.put(draft.id(), Frontier.EMPTY));
-        return apply(new CatalogChange.SwitchViews(0, closing));
+        List<List<Long>> switches = replacements.switches().stream()
+                .map(members -> members.stream().map(ViewDef::id).toList())
+                .filter(closing.keySet()::containsAll)
+                .toList();
+        return apply(List.of(new CatalogChange.CloseSwitches(switches), new CatalogChange.SwitchViews(0, closing)));
     }
 
     public Catalog apply(CatalogChange change) {

@@ -42,11 +42,12 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     record PassFence(long table, int generation) implements Step {}
 
     /**
-     * Makes these a PostgreSQL source's tables. The views that they no longer suit take new definitions, without waiting
-     * for those to fill.
+     * Makes these a PostgreSQL source's tables. The views that they no longer suit get new definitions, and are frozen
+     * or closed at once.
      *
      * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
-     * @param lost the identities of tables, columns and labels that can't be told from others
+     * @param lost the identities of tables, columns and labels that can't be told from others. It is null in a log of
+     *     format 4 or earlier, whose replay must freeze no view.
      */
     @Tag(7)
     record FollowTables(

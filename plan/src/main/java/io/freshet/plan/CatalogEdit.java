@@ -188,9 +188,10 @@ final class CatalogEdit {
             replanned.add(each.predecessor());
         }
         for (ViewDef view : next.views()) {
-            if (view.sources().contains(source.name())
-                    && !replanned.contains(view.id())
-                    && tables.isStale(view.guardedPlan())) {
+            if (!replanned.contains(view.id())
+                    && (next.replacements.isFrozen(view.id())
+                            ? !replanned.isEmpty()
+                            : view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
                 throw changedMeanwhile("materialized view " + view.name());
             }
         }
@@ -201,7 +202,12 @@ final class CatalogEdit {
             next.replacements.force(
                     source.name(),
                     change.views().stream().map(CatalogChange.Replanned::view).toList(),
-                    next.version());
+                    next.version(),
+                    change.lost() != null,
+                    tables::awaitsCopy);
+        }
+        if (change.lost() != null) {
+            next.replacements.freezeRetired(tables::awaitsCopy);
         }
     }
 

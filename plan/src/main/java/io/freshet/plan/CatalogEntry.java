@@ -12,6 +12,7 @@ public sealed interface CatalogEntry
                 CatalogEntry.View,
                 CatalogEntry.Request,
                 CatalogEntry.Closing,
+                CatalogEntry.Frozen,
                 CatalogEntry.Ending,
                 CatalogEntry.Index,
                 CatalogEntry.Role,
@@ -60,7 +61,9 @@ public sealed interface CatalogEntry
         @Tag(20)
         NAMES_VERSION,
         @Tag(21)
-        FORMER_NAMES
+        FORMER_NAMES,
+        @Tag(40)
+        FROZEN
     }
 
     /** What tells an entry from all others. An object that has several of one kind gives each a {@code part}. */
@@ -120,6 +123,14 @@ public sealed interface CatalogEntry
         @Override
         public Key key() {
             return new Key(Kind.CLOSING, draft);
+        }
+    }
+
+    @Tag(40)
+    record Frozen(long view) implements CatalogEntry {
+        @Override
+        public Key key() {
+            return new Key(Kind.FROZEN, view);
         }
     }
 

@@ -114,6 +114,13 @@ public final class FollowedTables {
                         .findFirst();
     }
 
+    /** Whether the view reads, at any depth, a table that is being copied. */
+    public boolean awaitsCopy(ViewDef view) {
+        return tablesOf(view).stream()
+                .flatMap(bound -> catalog.table(bound.id()).stream())
+                .anyMatch(table -> table.copiedAt() == Upstream.COPYING);
+    }
+
     public boolean isReadyAt(TableDef bound, Frontier frontier) {
         TableDef now = catalog.table(bound.id()).orElse(null);
         if (now == null) {

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The old definitions are <em>retired</em>: computed a little longer, for transactions and subscribers that began
  *       before the switch.
  * </ol>
+ *
+ * <p>A view whose table is being copied afresh would go wrong with its next step, and its draft can't be filled yet. So it is
+ * <em>frozen</em> until its switch: the stores go on showing it, and take no more steps of it.
  */
 public final class Replacements {
     /** The detail of a conflict that lasts for as long as a new definition fills. */
@@ -46,6 +49,7 @@ public final class Replacements {
 
     private final ViewNames named;
     private final List<Request> requests = new ArrayList<>();
+    private final SortedSet<Long> frozen = new TreeSet<>();
     private final SortedSet<Long> closing = new TreeSet<>();
     private final List<Ending> endings = new ArrayList<>();
     private final RetiredViews retired = new RetiredViews();
@@ -55,9 +59,13 @@ public final class Replacements {
      * A definition that was asked for. Those of one {@code batch} came from one transaction. A renewal is a batch of its own.
      *
      * @param tied whether it is given up with any other of its batch. Earlier releases stored nothing, which is false.
+     * @param forced true if no statement asked for it, and its view can't go on as it was
      */
     public record Request(
-            ViewDef view, long batch, @Nullable Boolean tied) {}
+            ViewDef view,
+            long batch,
+            @Nullable Boolean tied,
+            @Nullable Boolean forced) {}
 
     /** How a request ended: with a switch, or else with the error. */
     public record Ending(long request, @Nullable SqlError error) {}
@@ -71,6 +79,7 @@ public final class Replacements {
             case CatalogEntry.Request(Request request) -> requests.add(request);
             case CatalogEntry.View draft when draft.stage() == CatalogEntry.Kind.DRAFT -> drafts.put(draft.view());
             case CatalogEntry.View other -> retired.addLast(other.view());
+            case CatalogEntry.Frozen(long view) -> frozen.add(view);
             case CatalogEntry.Closing(long draft) -> closing.add(draft);
             default -> endings.add(((CatalogEntry.Ending) entry).ending());
         }
@@ -79,6 +88,7 @@ public final class Replacements {
     void save(Consumer<CatalogEntry> entries) {
         requests.forEach(request -> entries.accept(new CatalogEntry.Request(request)));
         drafts().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.DRAFT, view)));
+        frozen.forEach(view -> entries.accept(new CatalogEntry.Frozen(view)));
         closing.forEach(draft -> entries.accept(new CatalogEntry.Closing(draft)));
         retired().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.RETIRED, view)));
         endings.forEach(ending -> entries.accept(new CatalogEntry.Ending(ending)));
@@ -109,6 +119,20 @@ public final class Replacements {
         Stream<ViewDef> replaced = named.all().stream()
                 .filter(view -> draftOf(view).filter(this::isClosing).isPresent());
         return Stream.concat(replaced, retired().stream()).map(ViewDef::id).toList();
+    }
+
+    /** The ids of the definitions that must take no more steps. */
+    public List<Long> frozen() {
+        return List.copyOf(frozen);
+    }
+
+    public boolean isFrozen(long id) {
+        return frozen.contains(id);
+    }
+
+    /** Whether the draft is sure to take its name, since the view that has it can't go on. */
+    public boolean isInevitable(ViewDef draft) {
+        return isClosing(draft) || replacesFrozen(draft);
     }
 
     public boolean isPending(long request) {
@@ -196,7 +220,7 @@ public final class Replacements {
         }
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
         overtake(view, "replaced again");
-        requests.add(newRequest(view, batch));
+        requests.add(newRequest(view, batch, null));
         if (Objects.equals(view.dialect(), current.dialect())
                 && view.sql().equals(current.sql())
                 && view.words().editions().equals(current.words().editions())
@@ -207,46 +231,79 @@ public final class Replacements {
     }
 
     /**
-     * Starts to close at once the views that these definitions replace, since they would be wrong from now on. Whatever
+     * Freezes the views that these definitions replace, or starts to close them at once, since they would be wrong from now on. Whatever
      * else was being replaced over the source is given up.
+     *
+     * @param views they include one for each view that is frozen, if there are any
+     * @param freezes false while a log of format 4 or earlier is replayed, which knew only of closing
+     * @param awaitsCopy whether a definition reads a table that is being copied
      */
-    void force(String source, List<ViewDef> views, long batch) {
+    void force(String source, List<ViewDef> views, long batch, boolean freezes, Predicate<ViewDef> awaitsCopy) {
         for (List<ViewDef> members : switches()) {
-            if (members.stream()
-                    .anyMatch(draft -> draft.sources().contains(source)
-                            || named.require(draft.scan()).sources().contains(source))) {
+            if (members.stream().anyMatch(this::replacesFrozen)
+                    ? !views.isEmpty()
+                    : members.stream()
+                            .anyMatch(draft -> draft.sources().contains(source)
+                                    || named.require(draft.scan()).sources().contains(source))) {
                 SqlException conflict = CatalogEdit.changedMeanwhile("source " + source);
                 if (members.stream().anyMatch(this::isClosing)) {
                     throw conflict;
                 }
-                abandon(members.getFirst().id(), conflict.error());
+                giveUp(members, conflict.error());
             }
         }
-        views.forEach(view -> requests.add(newRequest(view, batch)));
+        views.forEach(view -> requests.add(newRequest(view, batch, freezes ? true : null)));
         drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
         switches().stream()
                 .filter(members -> members.stream()
                         .anyMatch(draft -> requestFor(draft)
                                 .filter(own -> own.batch == batch)
                                 .isPresent()))
-                .forEach(members -> members.forEach(draft -> closing.add(draft.id())));
+                .forEach(members -> freezeOrClose(members, awaitsCopy.and(_ -> freezes)));
+    }
+
+    private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> awaitsCopy) {
+        List<ViewDef> present =
+                members.stream().map(draft -> named.require(draft.scan())).toList();
+        if (members.stream().anyMatch(awaitsCopy.or(this::replacesFrozen))
+                && Stream.concat(present.stream(), members.stream())
+                        .allMatch(view -> view.failure() == null && view.isOfThisDialect())) {
+            present.forEach(view -> frozen.add(view.id()));
+        } else {
+            members.forEach(draft -> closing.add(draft.id()));
+            present.stream().filter(awaitsCopy).forEach(view -> frozen.add(view.id()));
+        }
+    }
+
+    /** A table that keeps its id while it is copied gets rows that no logged change accounts for, so nothing may go on stepping over it. */
+    void freezeRetired(Predicate<ViewDef> awaitsCopy) {
+        retired().stream().filter(awaitsCopy).forEach(view -> frozen.add(view.id()));
+    }
+
+    private boolean replacesFrozen(ViewDef draft) {
+        ViewDef view = named.ofRelation(draft.relation());
+        return view != null && isFrozen(view.id());
+    }
+
+    private void giveUp(List<ViewDef> members, SqlError reason) {
+        members.forEach(draft -> end(request -> request.view.relation() == draft.relation(), reason));
     }
 
     /** The view may have been renamed since it was planned. */
-    private Request newRequest(ViewDef view, long batch) {
-        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false);
+    private Request newRequest(ViewDef view, long batch, @Nullable Boolean forced) {
+        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false, forced);
     }
 
     void rename(long relation, QualifiedName name) {
         requests.replaceAll(request -> request.view.relation() == relation
-                ? new Request(request.view.renamed(name), request.batch, request.tied)
+                ? new Request(request.view.renamed(name), request.batch, request.tied, request.forced)
                 : request);
         drafts.rename(relation, name);
         retired.rename(relation, name);
     }
 
     void tie(long batch) {
-        requests.replaceAll(request -> request.batch == batch ? new Request(request.view, batch, true) : request);
+        requests.replaceAll(request -> request.batch == batch ? new Request(request.view, batch, true, null) : request);
     }
 
     /** Gives up the view's request, and those that are tied to it. */
@@ -265,8 +322,10 @@ public final class Replacements {
                             || requestFor(draft)
                                     .filter(own -> own.view.id() == id)
                                     .isPresent());
-            if (meant && members.stream().noneMatch(this::isClosing)) {
-                members.forEach(draft -> end(request -> request.view.relation() == draft.relation(), reason));
+            if (meant && members.stream().anyMatch(this::isInevitable)) {
+                members.forEach(draft -> closing.add(draft.id()));
+            } else if (meant) {
+                giveUp(members, reason);
             }
         }
     }
@@ -349,6 +408,7 @@ public final class Replacements {
 
     /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
     void settle(long version) {
+        frozen.removeIf(id -> named.withId(id) == null && !isRetired(id));
         if (requests.isEmpty() && closing.isEmpty()) {
             drafts = new ViewNames(List.of());
             return;
@@ -363,6 +423,24 @@ public final class Replacements {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access because a view is being replaced just now");
+        }
+        if (!frozen.isEmpty()) {
+            switches().stream()
+                    .filter(members -> members.stream().anyMatch(this::replacesFrozen))
+                    .forEach(this::settleFrozen);
+        }
+    }
+
+    /** Such a switch can't be given up, so no statement's request may join it. A new view that reads a frozen one is frozen too. */
+    private void settleFrozen(List<ViewDef> members) {
+        for (ViewDef draft : members) {
+            if (requestFor(draft).filter(own -> own.forced == null).isPresent()) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access because materialized view " + draft.name()
+                                + " waits for a table to be copied");
+            }
+            frozen.add(named.require(draft.scan()).id());
         }
     }
 

@@ -41,6 +41,7 @@ public final class StoreAdmin {
     private long catalogVersion = -1;
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
+    private List<Long> frozenViews = List.of();
     private List<Long> stoppedViews = List.of();
     private boolean sendScheduled;
 
@@ -94,7 +95,8 @@ public final class StoreAdmin {
     }
 
     /** Declares all the views of a committed catalog. Each shard is told until it has that version or a later one. */
-    public void declare(long version, List<ViewRef> all, List<Long> replaced) {
+    public void declare(long version, List<ViewRef> all, List<Long> replaced, List<Long> frozen) {
+        frozenViews = List.copyOf(frozen);
         closedViews = List.copyOf(replaced);
         catalogVersion = version;
         views = List.copyOf(all);
@@ -333,7 +335,8 @@ public final class StoreAdmin {
                     catalogVersion,
                     own,
                     closedViews,
-                    new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray())));
+                    new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray()),
+                    frozenViews));
         }
     }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The runs that stand in for each other, as they are right now.
  *
- * @param views those of its views that still exist, and have not been evicted
+ * @param views those of its views that still exist and take steps, and have not been evicted
  * @param evicted those that need another group, because they held up this one, or a store could not hold them
  * @param members its runs, oldest first
  * @param superseded whether newer groups have all of its views
@@ -50,7 +50,8 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
             Set<Long> givenUp = new HashSet<>();
             members.forEach(member -> givenUp.addAll(workers.dropped(member.run())));
             List<Long> existing = members.getLast().run().views().stream()
-                    .filter(view -> catalog.view(view).isPresent())
+                    .filter(view -> catalog.view(view).isPresent()
+                            && !catalog.replacements().isFrozen(view))
                     .toList();
             boolean superseded =
                     existing.stream().allMatch(view -> givenUp.contains(view) || inNewerGroups.contains(view));

@@ -168,7 +168,8 @@ public final class Planner {
         }
 
         private boolean isDropped(long view) {
-            return situation.catalog().view(view).isEmpty();
+            return situation.catalog().view(view).isEmpty()
+                    || situation.catalog().replacements().isFrozen(view);
         }
 
         private Map<List<String>, List<Long>> waitingViews(Set<Long> placed) {
@@ -176,7 +177,8 @@ public final class Planner {
             int count = 0;
             Duration longest = Duration.ZERO;
             for (ViewDef view : situation.catalog().runningViews()) {
-                Moment latest = placed.contains(view.id()) ? null : moments.latest(view.sources());
+                Moment latest =
+                        placed.contains(view.id()) || isDropped(view.id()) ? null : moments.latest(view.sources());
                 if (latest != null && births.mayStartAt(view.id(), latest) && isReadyAt(view, latest)) {
                     bySources
                             .computeIfAbsent(view.sources(), _ -> new ArrayList<>())

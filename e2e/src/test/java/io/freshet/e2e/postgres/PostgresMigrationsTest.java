@@ -223,6 +223,53 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     }
 
     @Test
+    void whileATableIsCopiedAgainItsViewsAnswerFromTheirLastFrontier() throws SQLException {
+        String joined = "SELECT sum(n) AS n, (SELECT count(*) FROM $.other) AS others FROM $.t";
+        try (Following source = Following.prepare(
+                        "frozen",
+                        Following.shared(1),
+                        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)",
+                        "CREATE TABLE other (id int PRIMARY KEY)");
+                Connection open = source.connect(source.primary)) {
+            run(source.servers.createSourceOnPrimary("frozen"));
+            source.createView("frozen_v", joined);
+            source.createView("frozen_top", "SELECT n + others AS total FROM frozen_v");
+            source.createView("frozen_other", "TABLE $.other");
+            assertThat(source.read("TABLE frozen_top")).containsExactly("1");
+            source.assertSame("frozen_v", joined);
+            source.servers.cut();
+            try {
+                source.write("ALTER TABLE t ALTER n TYPE int USING n + 10");
+                Following.rows(open, "BEGIN", "INSERT INTO t VALUES (2, 100)");
+            } finally {
+                source.servers.heal();
+            }
+            source.write("INSERT INTO other VALUES (1)");
+            source.assertSame("frozen_other", "TABLE other");
+            source.write("ALTER TABLE other ADD note text");
+            Following.awaitStall("frozen_v", "table frozen.t, which is being copied");
+            assertThat(run("TABLE frozen_v")).containsExactly("1|0");
+            assertThat(run("TABLE frozen_top")).containsExactly("1");
+            assertThatThrownBy(() -> run(
+                            "SET statement_timeout = 300",
+                            "SET freshet.min_frontier = '" + source.position() + "'",
+                            "TABLE frozen_v"))
+                    .hasMessageStartingWith("57014");
+            source.createView("frozen_new", "SELECT n FROM frozen_v");
+            assertThatThrownBy(
+                            () -> run(
+                                    "SET statement_timeout = '2s'",
+                                    "CREATE OR REPLACE MATERIALIZED VIEW frozen_top AS SELECT n - others AS total FROM frozen_v"))
+                    .hasMessageStartingWith("57014");
+
+            Following.rows(open, "COMMIT");
+            source.assertSame("frozen_v", joined);
+            assertThat(source.read("TABLE frozen_top")).containsExactly("112");
+            assertThat(source.read("TABLE frozen_new")).containsExactly("111");
+        }
+    }
+
+    @Test
     void aViewsLabelsKeepTheirMeaningAsInAViewOfPostgres() {
         String query =
                 "SELECT id, status FROM $.t WHERE status <> 'cancelled' AND status >= 'paid'::status AND status <> ALL ('{sent}')";

@@ -281,13 +281,18 @@ public final class Cluster {
         if (failure.isPresent()) {
             return "CREATE OR REPLACE, because " + failure.get();
         }
-        String known = controller.waitingFor(view.id());
-        if (published == null) {
+        ViewDef coming = catalog().replacements().isFrozen(view.id())
+                ? catalog().replacements().draftOf(view).orElse(view)
+                : view;
+        String known = controller.waitingFor(coming.id());
+        if (published == null || coming.id() != view.id()) {
             // During its source's first snapshot, the controller knows better.
-            known = followed.unreadyAt(view, controller.heads())
+            known = followed.unreadyAt(coming, controller.heads())
                     .filter(table -> controller.heads().has(table.source()))
                     .map(table -> "table " + table.qualifiedName() + ", which is being copied")
-                    .orElse(known);
+                    .orElse(null);
+        }
+        if (published == null) {
             return known != null ? known : "its contents, which the view store does not have yet";
         }
         if (known != null && known.startsWith(Watch.CLOCKS)) {

@@ -95,6 +95,7 @@ public final class ServingBenchmark {
                 .declare(
                         1,
                         views.stream().map(view -> ViewRef.of(view.definition)).toList(),
+                        List.of(),
                         List.of()));
         for (int number = 0; number < RUNS; number++) {
             int run = number;

@@ -1,6 +1,7 @@
 package io.freshet.connect.capture;
 
 import io.freshet.connect.api.Connector;
+import io.freshet.connect.capture.follow.FrozenViews;
 import io.freshet.connect.capture.follow.SourceFollower;
 import io.freshet.connect.capture.log.Feeder;
 import io.freshet.connect.capture.log.Intake;
@@ -37,6 +38,7 @@ public final class CaptureNode implements Node {
     private final ControllerClient controller;
     private final RevocationSettler revocations;
     private final Connector connector;
+    private final FrozenViews stores;
     private final Map<Long, HostedSource> hosted = new ConcurrentSkipListMap<>();
     /** The names of the sources that are not hosted for lack of disk, by id. */
     private final Map<Long, String> unopened = new ConcurrentSkipListMap<>();
@@ -52,6 +54,7 @@ public final class CaptureNode implements Node {
     private CaptureNode(Env env, Connector connector) {
         this.env = env;
         this.connector = connector;
+        this.stores = new FrozenViews(env);
         this.room = new OpeningRoom(
                 env.disk(),
                 env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES),
@@ -131,7 +134,7 @@ public final class CaptureNode implements Node {
     }
 
     private Feeder follow(Env loop, SourceDef source, Intake intake) {
-        return new SourceFollower(loop, source, intake, connector, controller, this::shortage);
+        return new SourceFollower(loop, source, intake, connector, controller, stores, this::shortage);
     }
 
     private boolean hasRoomToOpen(SourceDef source) {

@@ -105,7 +105,17 @@ public final class Replanner {
                                 && view.meanings().stream()
                                         .anyMatch(written ->
                                                 view.without(written, lost).lost() != null)));
-        Replanner replanner = new Replanner(catalog, isStale, FOR_POSTGRES, _ -> {}, newIds);
+        // A frozen view has been planned again already. If any view is, they all are, since they may read each other.
+        Predicate<ViewDef> isFrozen = view -> catalog.replacements().isFrozen(view.id());
+        if (catalog.views().stream()
+                .map(view -> catalog.replacements()
+                        .draftOf(view)
+                        .filter(_ -> isFrozen.test(view))
+                        .orElse(view))
+                .noneMatch(isStale)) {
+            return List.of();
+        }
+        Replanner replanner = new Replanner(catalog, isFrozen.or(isStale), FOR_POSTGRES, _ -> {}, newIds);
         replanner.lost = lost;
         return replanner.changesTo(catalog.views());
     }

@@ -17,9 +17,19 @@ public sealed interface Command {
     /** These are the shard's views, unless it has heard of a later catalog or a later map of the shards.
      *
      * @param closed the views that have been, or are about to be, replaced. They still take steps.
+     * @param frozen those that are still shown, and take no more steps; null up to format 4
      */
     @Tag(1)
-    record Declare(long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves) implements Command {}
+    record Declare(
+            long catalogVersion,
+            List<ViewRef> views,
+            List<Long> closed,
+            Moves moves,
+            @Nullable List<Long> frozen) implements Command {
+        public Declare(long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves) {
+            this(catalogVersion, views, closed, moves, null);
+        }
+    }
 
     /**
      * What the map of the shards says of one shard's views.

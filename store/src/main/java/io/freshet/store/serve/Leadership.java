@@ -249,6 +249,7 @@ public final class Leadership implements ShardListener {
                 published,
                 lease == null ? null : lease.holder().run(),
                 shard.directory().isClosed(view.id()),
+                shard.directory().isFrozen(view.id()),
                 view.digest().errors() > 0,
                 published != null && shard.directory().hasOnlyRowsAt(view, published.frontier())
                         ? view.digest()

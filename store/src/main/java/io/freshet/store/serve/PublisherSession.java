@@ -132,7 +132,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private List<List<StoredView>> findCohorts() {
         Map<Standing, List<StoredView>> found = new LinkedHashMap<>();
         for (long id : watched) {
-            StoredView view = leadership.shard().directory().find(id);
+            StoredView view = leadership.shard().directory().findRunning(id);
             if (view != null) {
                 found.computeIfAbsent(leadership.standing(view), _ -> new ArrayList<>())
                         .add(view);

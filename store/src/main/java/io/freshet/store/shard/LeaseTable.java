@@ -61,7 +61,7 @@ public final class LeaseTable {
         Set<StoredView> views = new LinkedHashSet<>();
         for (Command.Claim claim : request.claims()) {
             for (long id : claim.views()) {
-                StoredView view = directory.find(id);
+                StoredView view = directory.findRunning(id);
                 if (view != null) {
                     Long newest = claim.newest();
                     if (!holds(claim, view.lease()) || (newest != null && view.version() > newest)) {

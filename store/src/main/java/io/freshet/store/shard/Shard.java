@@ -200,10 +200,14 @@ public final class Shard implements MapOwner {
                 .filter(view -> closed.contains(view.id()) && !directory.isClosed(view.id()))
                 .toList();
         List<StoredView> gone = directory.declare(declare);
+        List<StoredView> frozen = directory.all().stream()
+                .filter(view -> directory.isFrozen(view.id()))
+                .toList();
         gone.forEach(leases::free);
+        frozen.forEach(leases::free);
         set(parking().leave(gone.stream().map(StoredView::id).toList()));
         listener.onRegrouped(
-                Stream.of(gone, arriving, closing).flatMap(List::stream).toList());
+                Stream.of(gone, arriving, closing, frozen).flatMap(List::stream).toList());
         return new Result.Applied();
     }
 

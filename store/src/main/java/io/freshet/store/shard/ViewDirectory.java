@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ public final class ViewDirectory {
     private final SortedMap<String, Tombstones> tombstones;
     private final LongSet arriving;
     private final LongSet closed;
+    private final LongSet frozen;
 
     /** The tombstones of replaced definitions, which count only once no view has their name. Until then they would cover frontiers of the successor. */
     private final SortedMap<String, Tombstones> deferred;
@@ -49,9 +51,19 @@ public final class ViewDirectory {
             List<Legacy.Departure> inherited,
             List<Legacy.Departure> departed,
             long[] closed,
-            SortedMap<String, Tombstones> deferred) {
+            SortedMap<String, Tombstones> deferred,
+            @Nullable List<Long> frozen) {
         static final Saved NONE = new Saved(
-                -1, new long[0], new TreeMap<>(), 0, new long[0], List.of(), List.of(), new long[0], new TreeMap<>());
+                -1,
+                new long[0],
+                new TreeMap<>(),
+                0,
+                new long[0],
+                List.of(),
+                List.of(),
+                new long[0],
+                new TreeMap<>(),
+                null);
     }
 
     ViewDirectory(Saved saved) {
@@ -63,6 +75,7 @@ public final class ViewDirectory {
         saved.inherited.forEach(departure -> inherited.put(departure.view().id(), departure));
         departed = new ArrayList<>(saved.departed);
         closed = new LongLinkedOpenHashSet(saved.closed);
+        frozen = new LongLinkedOpenHashSet(Objects.requireNonNullElse(saved.frozen, List.of()));
         deferred = new TreeMap<>(saved.deferred);
     }
 
@@ -93,6 +106,15 @@ public final class ViewDirectory {
     /** The view's rows were changed while it stood at this frontier, so that up to there it counts as an earlier view. */
     void corrected(StoredView view, Frontier frontier) {
         addTombstone(tombstones, view.ref().name(), frontier);
+    }
+
+    /** The view, unless it is frozen: to those who publish, that is as if it had been dropped. */
+    public @Nullable StoredView findRunning(long view) {
+        return isFrozen(view) ? null : find(view);
+    }
+
+    public boolean isFrozen(long view) {
+        return frozen.contains(view);
     }
 
     public boolean isClosed(long view) {
@@ -171,6 +193,8 @@ public final class ViewDirectory {
         // It is never taken back: a mirror that comes late must learn that a view was replaced, not just dropped.
 
         closed.addAll(declare.closed());
+        frozen.clear();
+        frozen.addAll(Objects.requireNonNullElse(declare.frozen(), List.of()));
         arriving.clear();
         arriving.addAll(LongArrayList.wrap(declare.moves().arriving()));
         return gone;
@@ -209,7 +233,8 @@ public final class ViewDirectory {
                 List.copyOf(inherited.values()),
                 List.copyOf(departed),
                 closed.toLongArray(),
-                new TreeMap<>(deferred));
+                new TreeMap<>(deferred),
+                List.copyOf(frozen));
     }
 
     /** Returns the furthest that the view was shown, here or in an earlier home. */

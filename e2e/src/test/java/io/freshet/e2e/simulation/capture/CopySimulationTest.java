@@ -83,7 +83,7 @@ class CopySimulationTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"plain", "parts"})
-    void whileATableIsCopiedTheOthersGoOn(String name) {
+    void whileATableIsCopiedItsViewAnswersAndTheOthersGoOn(String name) {
         CaptureScenario scenario = streaming();
         ModelCluster cluster = scenario.clusters.get("a");
         cluster.locked.add(name);
@@ -91,7 +91,9 @@ class CopySimulationTest {
         long altered = cluster.primary().inserted;
         for (int round = 0; round < 3; round++) {
             long head = cluster.primary().inserted;
+            long answers = scenario.answers.get("a_" + name);
             scenario.sim.runFor(Duration.ofSeconds(2));
+            assertThat(scenario.answers.get("a_" + name)).isGreaterThan(answers + 20);
             assertThat(scenario.shown.get("a_t")).isGreaterThan(head);
             assertThat(scenario.shown.get("a_" + name)).isLessThan(altered);
         }

@@ -34,6 +34,7 @@ final class CatalogSync {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogSync.class);
     private static final Duration POLL = Duration.ofMillis(5);
     private static final Duration RETRY = Duration.ofMillis(25);
+
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final String UNREACHABLE = "the controller can't be reached";
 
@@ -43,10 +44,18 @@ final class CatalogSync {
 
     private final SourceDef source;
     private final ControllerClient controller;
+    private final Env env;
+    private final FrozenViews stores;
+
+    /** The views that their stores are known to have frozen. */
+    private Set<Long> frozen = Set.of();
+
     private List<String> failures = List.of();
     private long failuresVersion = -1;
 
-    CatalogSync(SourceDef source, ControllerClient controller) {
+    CatalogSync(Env env, SourceDef source, ControllerClient controller, FrozenViews stores) {
+        this.stores = stores;
+        this.env = env;
         this.source = source;
         this.controller = controller;
     }
@@ -88,7 +97,7 @@ final class CatalogSync {
         return controller.catalog();
     }
 
-    /** Goes on once the catalog has these tables, and no store will show more of a view that was planned for others. */
+    /** Goes on once the catalog has these tables, and no store will show a later step of a view that was planned for others. */
     void publish(Try attempt, Description tables, Runnable next) {
         publish(attempt, tables, attempt.env.nanoTime() + PATIENCE.toNanos(), next);
     }
@@ -129,7 +138,7 @@ final class CatalogSync {
             attempt.await(
                     confirm(),
                     catalog -> attempt.await(
-                            plan(attempt.env, catalog, tables)
+                            plan(catalog, tables)
                                     .thenCompose(controller::changeCatalog)
                                     .handle((_, failure) -> {
                                         if (failure != null
@@ -141,17 +150,20 @@ final class CatalogSync {
                                         return failure == null ? Duration.ZERO : RETRY;
                                     }),
                             pause -> attempt.after(pause, again)));
-        } else if (!isSwitching(latest())) {
+        } else if (!isSwitching(latest()) && frozen.containsAll(frozenIn(latest()))) {
             next.run();
         } else if (patient) {
-            attempt.after(POLL, again);
+            attempt.await(isSwitching(latest()) ? CompletableFuture.completedFuture(frozen) : stores.ask(), ids -> {
+                frozen = ids;
+                attempt.after(POLL, again);
+            });
         } else {
             attempt.end(Stall.waiting("a view store has yet to switch the views whose tables were altered"));
         }
     }
 
     /** One source's odd tables must not stop a node that hosts them all. */
-    private CompletableFuture<List<CatalogChange>> plan(Env env, Catalog catalog, Description tables) {
+    private CompletableFuture<List<CatalogChange>> plan(Catalog catalog, Description tables) {
         CompletableFuture<List<CatalogChange>> planned = new CompletableFuture<>();
         RandomGenerator random = new SplittableRandom(env.random().nextLong());
         env.<Runnable>offload(
@@ -172,6 +184,13 @@ final class CatalogSync {
                 },
                 Runnable::run);
         return planned;
+    }
+
+    private List<Long> frozenIn(Catalog catalog) {
+        return catalog.replacements().frozen().stream()
+                .filter(id -> !catalog.replacements().isRetired(id)
+                        && catalog.view(id).orElseThrow().sources().contains(source.name()))
+                .toList();
     }
 
     private boolean isSwitching(Catalog catalog) {

@@ -423,7 +423,7 @@ final class Copier {
 
     private boolean hasRoom() {
         return attempt.bytesInFlight()
-                < (isSnapshot() ? Math.max(LEEWAY * BYTES_IN_FLIGHT, 2 * chunkBytes()) : BYTES_IN_FLIGHT);
+                < (isSnapshot() ? Math.max(LEEWAY * BYTES_IN_FLIGHT, LEEWAY * chunkBytes()) : BYTES_IN_FLIGHT);
     }
 
     private boolean isSnapshot() {

@@ -61,11 +61,12 @@ public final class SourceFollower implements Feeder {
             Intake intake,
             Connector connector,
             ControllerClient controller,
+            FrozenViews stores,
             Supplier<@Nullable String> shortage) {
         this.env = env;
         this.source = source;
         this.intake = intake;
-        this.catalog = new CatalogSync(source, controller);
+        this.catalog = new CatalogSync(env, source, controller, stores);
         this.shortage = shortage;
         this.standing = intake.standing();
         this.relapses = new Relapses(env);
