@@ -130,7 +130,10 @@ class PushedLogTest {
     void theLogMovesOnFromEachReplicaInTurn(String fault) {
         start(1 << 30);
         Reader reader = new Reader("t", KeyRange.ALL, 0, 1);
-        long next = 1;
+        load(1, 10);
+        reader.catchUp();
+        double atFirst = readsAlone();
+        long next = 11;
         for (String name : source.sim.config().replicas(SimulatedSource.NAME)) {
             SimNode replica = source.sim.node(name);
             for (int round = 0; round < 3; round++, next += 10) {
@@ -150,5 +153,6 @@ class PushedLogTest {
             replica.start(ReplicaNode::start);
             source.sim.runFor(Duration.ofSeconds(3));
         }
+        assertThat(readsAlone()).isEqualTo(atFirst);
     }
 }

@@ -14,9 +14,9 @@ final class StandbyPause {
     private static final long LEAST_BURST_NANOS = Duration.ofMillis(100).toNanos();
 
     /** From the start of a burst until the standby makes up for it. */
-    private static final long LINGER_NANOS = Duration.ofMillis(2500).toNanos();
+    private static final long LINGER_NANOS = Duration.ofSeconds(4).toNanos();
 
-    private static final long BETWEEN_BURSTS_NANOS = Duration.ofSeconds(8).toNanos();
+    private static final long BETWEEN_BURSTS_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** The stores' version moves more often than this while the holder lives, even if the sources are idle. */
     private static final long SILENCE_NANOS = Duration.ofMillis(300).toNanos();

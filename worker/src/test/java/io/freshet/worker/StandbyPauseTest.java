@@ -16,8 +16,8 @@ class StandbyPauseTest {
     @Test
     void itWaitsThroughABurstAndALittleLonger() {
         assertThat(longStep(20)).isEqualTo(10);
-        assertThat(smallSteps(20)).isEqualTo(10);
-        assertThat(smallSteps(20)).isEqualTo(Long.MAX_VALUE);
+        assertThat(smallSteps(55)).isEqualTo(10);
+        assertThat(smallSteps(10)).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test
@@ -35,7 +35,7 @@ class StandbyPauseTest {
 
     @Test
     void itStaysOneStepBehindAHolderWhoseStepsAreAllLong() {
-        IntStream.range(0, 6).forEach(_ -> longStep(10));
+        IntStream.range(0, 9).forEach(_ -> longStep(10));
         for (int step = 0; step < 60; step++) {
             assertThat(longStep(10)).isEqualTo(version - 1);
         }

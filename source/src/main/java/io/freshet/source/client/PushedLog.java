@@ -22,8 +22,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one source that have been pushed to a process, and that some reader there has yet to pass. They count only as long as
- * the link that brought them lasts, since that is how a replica disowns a history. Its gate belongs to one loop, and its cursors to others.
+ * The entries of one source that have been pushed to a process, and that some reader there has yet to pass. A replica disowns a history by closing
+ * its links, so they count only while a link lasts that goes on from them. Its gate belongs to one loop, and its cursors to others.
  */
 final class PushedLog implements Gate.Purpose {
     private static final Duration REASON_PERIOD = Duration.ofMillis(100);
@@ -98,7 +98,8 @@ final class PushedLog implements Gate.Purpose {
                         cursors.stream()
                                 .flatMap(cursor -> cursor.selection.tables().stream())
                                 .toList(),
-                        range));
+                        range),
+                replayed == null ? null : entries.last());
     }
 
     @Override
@@ -116,19 +117,15 @@ final class PushedLog implements Gate.Purpose {
     public synchronized void onLeft() {
         isFed = false;
         replica = null;
-        entries.shrinkTo(0);
-        bigTransactions.clear();
-        cursors.forEach(cursor -> cursor.servedAfter = NONE);
     }
 
     private synchronized void add(ReadProtocol.Pushed pushed, String sender) {
         isFed = true;
         replica = sender;
         waitingFor = null;
-        if (!pushed.from().equals(entries.last())) {
-            bigTransactions.clear();
-        }
-        entries.goOnFrom(pushed.from());
+        long kept = entries.goOnFrom(pushed.from()) ? pushed.from().sequence() : -1;
+        bigTransactions.tailMap(kept, false).clear();
+        bigTransactions.replaceAll((_, end) -> end > kept ? NONE : end);
         pushed.entries().forEach(this::add);
         long head = entries.last().head();
         onProgress(head);

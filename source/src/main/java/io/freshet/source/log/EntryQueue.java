@@ -25,13 +25,19 @@ public final class EntryQueue {
         return byteSize;
     }
 
-    /** Forgets every entry unless the last ended at this point, and goes on from there. */
-    public void goOnFrom(LogPoint point) {
-        if (!point.equals(last)) {
+    /** Goes on from this point. It forgets the entries after it, and all the others too unless they lead to it, which it then says. */
+    public boolean goOnFrom(LogPoint point) {
+        boolean leadsThere = continuesFrom(point);
+        if (leadsThere) {
+            for (long sequence = last.sequence(); sequence > point.sequence(); sequence--) {
+                byteSize -= entries.remove(sequence).byteSize();
+            }
+        } else {
             dropUpTo(last.sequence());
             base = point;
-            last = point;
         }
+        last = point;
+        return leadsThere;
     }
 
     public void add(CommittedEntry entry) {

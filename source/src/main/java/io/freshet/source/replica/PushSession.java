@@ -35,6 +35,7 @@ final class PushSession implements Link.Listener<ReadProtocol.Request> {
             case ReadProtocol.Follow follow -> {
                 filter = new EntryFilter(follow.selection());
                 edition = follow.edition();
+                sent = sent == null ? follow.after() : sent;
             }
             case ReadProtocol.Await await -> {
                 awaited.add(await.upto());
@@ -115,7 +116,7 @@ final class PushSession implements Link.Listener<ReadProtocol.Request> {
             sent = pushed.end();
             sentEdition = edition;
         }
-        if (sent != null) {
+        if (sent != null && sentEdition > 0) {
             awaited.headSet(sent.head(), true).clear();
         }
     }

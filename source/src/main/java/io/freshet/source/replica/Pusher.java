@@ -23,6 +23,9 @@ final class Pusher {
 
     private static final int MESSAGE_BYTES = 512 << 10;
 
+    /** So much stays after every session has had it, for a process that comes over from a replica that fell behind. */
+    private static final int SPARE_BYTES = 16 << 20;
+
     /** Entries, and the point before them. */
     record Batch(LogPoint from, List<CommittedEntry> entries) {}
 
@@ -34,7 +37,10 @@ final class Pusher {
 
     private final EntryQueue replayed = new EntryQueue();
     private boolean isReadable;
-    private boolean isFollowed;
+
+    /** The sequence number up to which every session has had the entries. */
+    private long sentToAll = Long.MAX_VALUE;
+
     private long wakeAt = Long.MAX_VALUE;
     private long unpushedBytes;
     private long neededAfter = Long.MAX_VALUE;
@@ -54,9 +60,10 @@ final class Pusher {
     }
 
     synchronized void onApplied(CommittedEntry entry) {
-        if (isFollowed && entry.follows(replayed.last())) {
+        if (entry.follows(replayed.last())) {
             replayed.add(entry);
             replayed.shrinkTo(maxBytes);
+            dropSent();
             unpushedBytes += entry.byteSize();
         } else {
             replayed.goOnFrom(entry.point());
@@ -97,7 +104,7 @@ final class Pusher {
         if (!isReadable) {
             return null;
         }
-        isFollowed = true;
+
         LogPoint from = point != null && replayed.continuesFrom(point) ? point : replayed.last();
         List<CommittedEntry> entries = new ArrayList<>();
         for (long bytes = 0; bytes < MESSAGE_BYTES; bytes += entries.getLast().byteSize()) {
@@ -113,18 +120,24 @@ final class Pusher {
     /** Notes what the sessions have had and what they wait for. Call it on the loop, whenever that may have changed. */
     synchronized void takeStock() {
         sessions.removeIf(session -> !session.isOpen());
-        long sent = Long.MAX_VALUE;
+        sentToAll = Long.MAX_VALUE;
         wakeAt = Long.MAX_VALUE;
         neededAfter = Long.MAX_VALUE;
         for (PushSession session : sessions) {
-            sent = Math.min(sent, session.sentSequence());
+            sentToAll = Math.min(sentToAll, session.sentSequence());
             wakeAt = Math.min(wakeAt, session.awaited());
             neededAfter = Math.min(neededAfter, session.neededAfter());
         }
-        isFollowed = sent != Long.MAX_VALUE;
-        replayed.dropUpTo(sent);
+        dropSent();
         if (readable() >= wakeAt) {
             wake(false);
+        }
+    }
+
+    private void dropSent() {
+        while (replayed.byteSize() > Math.min(SPARE_BYTES, maxBytes / 8)
+                && replayed.base().sequence() < sentToAll) {
+            replayed.dropUpTo(replayed.base().sequence() + 1);
         }
     }
 

@@ -42,12 +42,14 @@ public final class ReadProtocol {
     public record Took() implements Request {}
 
     /**
-     * Asks for {@link Pushed} entries from wherever the replica stands, or changes what the next ones hold.
+     * Asks for {@link Pushed} entries, or changes what the next ones hold.
      *
      * @param edition rises with each selection
+     * @param after where the process's entries end. A replica that can't go on from there starts from where it stands.
      */
     @Tag(7)
-    public record Follow(long edition, Selection selection) implements Request {}
+    public record Follow(
+            long edition, Selection selection, @Nullable LogPoint after) implements Request {}
 
     /** A request that only a replica which is far enough can answer. */
     public sealed interface Need extends Request {
