@@ -28,6 +28,9 @@ public final class StreamedLoader extends Errand {
     private static final int LOADS = 3;
     private static final int ROWS = 400_000;
 
+    /** The last load may be far quicker than the first ones, which ran cold code. */
+    private static final int LATEST_BLOW_MILLIS = 200;
+
     /** Enough that every shard and gateway has some. */
     private static final int VIEWS = 10;
 
@@ -102,7 +105,7 @@ public final class StreamedLoader extends Errand {
             long position = reported(connection(), "freshet.last_commit").at(source);
             positions.add(position);
             if (load == LOADS) {
-                Pause.millis(stepNanos / 3_000_000);
+                Pause.millis(Math.min(stepNanos / 3_000_000, LATEST_BLOW_MILLIS));
                 reachedMidway();
             }
             int before = (load - 1) * ROWS;
