@@ -25,6 +25,9 @@ while the slowest holder had 1 to 3 s to go, and took 0.5 to 1.8 cores of the fi
 To the last moment would be wrong under a steady replay lag: views would stand still for the whole lag instead of trailing by it. To the last position that a replica has reported would keep a slow run
 a step behind for good. So the bound is that position's moment, plus the time since it was heard. A standby's rest is counted from the same bound, or under lag it would race its holder.
 
+**Not quite one leap.** With a single leap, the worst freshness after a big step was 0.1 to 1.0 s above that step's own. The commits just behind it had waited nearly as long, and then waited for
+the whole backlog too. So a holder takes the oldest 0.6 s first.
+
 In `three-failures` at full size, each group's backlog now goes in three or four big leaps, which begin while the replicas are still replaying (1.3 to 1.5 s). Recovery was still 7.7 s, against 8.1 to 8.5, in one
 run with 8 slices: each of four groups has 1.3 to 1.7 million rows to compute, at 1.7 to 4.7 µs a row. [Computing is the limit](streaming-big-steps.md#the-limit-and-wrong-guesses).
 

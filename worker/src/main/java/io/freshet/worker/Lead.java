@@ -44,6 +44,12 @@ final class Lead {
     /** How long a standby leaves a moment to the holder. It must outlast a step and the stores' next report of it. */
     private static final Duration REST = Duration.ofMillis(250);
 
+    /**
+     * The commits just behind a big step have waited longest, and would wait for the whole backlog to be computed. So a holder first
+     * publishes this much of it, which takes less time than the single steps before have gained.
+     */
+    private static final long FIRST_LEAP_MICROS = 600_000;
+
     /** A standby's step that took longer has waited for its input, as the holder's will have. */
     private static final Duration PROMPT_STEP = Duration.ofMillis(100);
 
@@ -73,6 +79,7 @@ final class Lead {
     private Moment released;
     private long releasedNanos;
     private boolean stoodBy;
+    private boolean hasLeapt;
     private int filledBranches;
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
@@ -130,7 +137,13 @@ final class Lead {
                 && mostOwed() + steps.size()
                         < (paced || length.isLong() || isBehind(replayedTick) ? SLOW_WINDOW : WINDOW)
                 && !waits(standsBy ? restLeft(furthest, replayedTick) : gapLeft(paced))) {
-            Moment next = nextStep(Math.min(furthest, leapLimit()), replayedTick, status.storeVersion());
+            long limit = Math.min(furthest, leapLimit());
+            Moment oldest = backlog.getFirst().moment();
+            long endTick = hasLeapt || limit < Long.MAX_VALUE
+                    ? replayedTick
+                    : Math.min(replayedTick, oldest.tickMicros() + FIRST_LEAP_MICROS);
+            Moment next = nextStep(limit, endTick, status.storeVersion());
+            hasLeapt = next.seq() > oldest.seq();
             pace.stepped();
             progress.released(released.seq(), next.seq(), now);
             steps.add(next);
@@ -208,13 +221,13 @@ final class Lead {
     }
 
     /**
-     * Takes the next moment, and with it as much of the backlog as is replayed and within the limit. It doesn't pass a frontier that a
+     * Takes the next moment, and with it as much of the backlog as is within the limit and before the tick. It doesn't pass a frontier that a
      * reader awaits, unless the stores already have.
      */
-    private Moment nextStep(long limit, long replayedTick, long published) {
+    private Moment nextStep(long limit, long endTick, long published) {
         Pending end = backlog.remove();
         boolean isAwaited = false;
-        while (nextIsWithin(limit) && backlog.getFirst().moment().tickMicros() < replayedTick) {
+        while (nextIsWithin(limit) && backlog.getFirst().moment().tickMicros() < endTick) {
             Frontier reached = end.moment().frontier();
             isAwaited |= end.awaited() && end.moment().seq() > published && !reached.equals(released.frontier());
             if (isAwaited && !reached.equals(backlog.getFirst().moment().frontier())) {
