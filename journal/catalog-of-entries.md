@@ -20,6 +20,15 @@ to decide on making the views again. A transaction that binds DDL to its moment'
 The first version also forgot that a restore may pass the catalog's limit. Existing tests caught all three.
 
 **Cost.** A request and its draft are both logged, so one transaction can replace about 32 MiB of definitions, where it was 48.
+The leader now copies the catalog, compares it and builds it again, so DDL on a big catalog is slower. These are medians of one run each, through psycopg on a busy 32-core machine.
+
+| | `24e90e26` | `8946822f` |
+| --- | --- | --- |
+| `CREATE ROLE`, with 3 views | 6.6 ms | 4.8 ms |
+| The same with 2,000 | 11.3 ms | 17.5 ms |
+| Making those, 100 to a transaction | 7.2 s | 5.8 s |
+
+The floor is one synced round of the controller's log, whatever the size. Persistent maps would reach it, and were not tried: DDL is on no hot path.
 
 **Not done.** `Rebinding` still rewrites the plans of a replaced view's dependents on the leader, beside `Replanner`, which binds texts on gateways and capture nodes. One place would mean
 either the binder on the leader's loop, at milliseconds for each view, or a conflict for every view that is made during a replacement. `ReadNames` stays for reads at a primary, which have no moment.

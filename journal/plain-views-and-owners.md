@@ -22,3 +22,13 @@ Stopping the view would need a refill at the next `GRANT`. It runs on, and is wi
 
 **Found before it landed**, by somebody else's comparison with PostgreSQL. A body after `RETURN` read its literals in each caller's zone, as only a body in a string should. A bare literal chose `float8` over `varchar`, and a built-in
 function won over a closer one of the user's, so both now go by one measure of fit. An export let a table's new column take a parameter's name.
+
+**Measured** at `8946822f`, as medians of one run through psycopg on a busy 32-core machine, over a view of 200,000 rows and 1,000 tenants.
+
+| | Directly | Through a plain view |
+| --- | --- | --- |
+| One row by its key | 0.91 ms | 1.00 ms |
+| A tenant's 200 rows | 1.27 ms | 1.26 ms |
+| One row, where the plain view joins a second view to find the tenant | | 6.2 ms |
+
+A swap of two such views took 9 ms, and 25 ms beside 2,000 others. Exporting those took 45 ms.

@@ -1,6 +1,8 @@
 package io.freshet.controller;
 
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.Premise;
 import io.freshet.plan.Property;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
@@ -54,9 +56,16 @@ final class CatalogSpread {
     /** A role that they make has none to lose, and an object no earlier owner. */
     private static boolean takeRights(List<CatalogChange> changes) {
         Set<Long> made = new HashSet<>();
+        Set<Long> existing = new HashSet<>();
         for (CatalogChange change : changes) {
             if (change instanceof CatalogChange.ChangeRole(RoleChange.Create(RoleDef role))) {
                 made.add(role.id());
+            } else if (change instanceof Premise.AtVersion known) {
+                existing.add(known.object());
+            } else if (change instanceof CatalogChange.DefineInlined(InlinedDef definition)
+                    && existing.contains(definition.id())) {
+                // Its new query may show fewer rows.
+                return true;
             } else if (madeBy(change) != 0) {
                 made.add(madeBy(change));
             } else if (change instanceof CatalogChange.SetProperty(Property.Owner owner)

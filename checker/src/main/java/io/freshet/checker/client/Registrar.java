@@ -17,12 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Makes a role, a grant or a table through one gateway. As soon as it shows, or its statement has failed, it is removed
+ * Makes a role, a grant, a table or a schema with its contents through one gateway. As soon as it shows, or its statement has failed, it is removed
  * through the other. Nothing is made twice, so whatever is there afterwards came late or was applied again.
  */
 public final class Registrar extends Errand {
-    private static final List<String> EXISTS_ALREADY = List.of("42710", "42P07");
-    private static final List<String> DOES_NOT_EXIST = List.of("42704", "42P01");
+    private static final List<String> EXISTS_ALREADY = List.of("42710", "42P07", "42P06");
+    private static final List<String> DOES_NOT_EXIST = List.of("42704", "42P01", "3F000");
     private static final Duration IMPATIENCE = Duration.ofMillis(500);
 
     /** The statements about one thing. That which removes it has {@code %s} where IF EXISTS goes. */
@@ -89,7 +89,7 @@ public final class Registrar extends Errand {
 
     private Entry nextEntry() {
         String name = uniqueName("audit_entry");
-        return switch (entries.size() % 3) {
+        return switch (entries.size() % 5) {
             case 0 ->
                 new Entry(
                         "CREATE ROLE " + name,
@@ -104,6 +104,17 @@ public final class Registrar extends Errand {
                         "SELECT 1 FROM pg_class WHERE relname = '%s' AND array_to_string(relacl, ',') LIKE '%%%s=%%'"
                                 .formatted(view, role));
             }
+            case 3 ->
+                new Entry(
+                        "CREATE SCHEMA %1$s; CREATE FUNCTION %1$s.f() RETURNS int RETURN 1; CREATE VIEW %1$s.v AS SELECT %1$s.f()"
+                                .formatted(name),
+                        "DROP SCHEMA %s " + name + " CASCADE",
+                        "SELECT 1 FROM pg_views WHERE schemaname = '" + name + "'");
+            case 4 ->
+                new Entry(
+                        "CREATE VIEW %1$s_next AS SELECT 1; ALTER VIEW %1$s_next RENAME TO %1$s".formatted(name),
+                        "DROP VIEW %s " + name,
+                        "SELECT 1 FROM pg_views WHERE viewname = '" + name + "'");
             default ->
                 new Entry(
                         "CREATE TABLE orders." + name + " (id bigint PRIMARY KEY)",

@@ -31,13 +31,20 @@ class StaleCatalogSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DROP ROLE leaver", "REVOKE ALL ON a.t FROM leaver", "ALTER ROLE leaver NOLOGIN"})
+    @ValueSource(
+            strings = {
+                "DROP ROLE leaver",
+                "REVOKE ALL ON a.t FROM leaver",
+                "ALTER ROLE leaver NOLOGIN",
+                "CREATE OR REPLACE VIEW shown AS SELECT id FROM a.t WHERE false"
+            })
     void takingRightsWaitsForEveryGatewayAndNamesThoseThatItMissed(String taking) {
         Scenario scenario = new Scenario(1);
         scenario.loaded = false;
         Simulation sim = scenario.sim;
         SqlClient admin = SqlClient.patient(sim, new SqlGateways(scenario), "gateway-1");
-        assertThat(admin.run("CREATE USER leaver; CREATE USER other; GRANT ALL ON a.t TO leaver")
+        assertThat(admin.run(
+                                "CREATE USER leaver; CREATE USER other; GRANT ALL ON a.t TO leaver; CREATE VIEW shown AS SELECT id FROM a.t")
                         .state())
                 .isNull();
         sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
