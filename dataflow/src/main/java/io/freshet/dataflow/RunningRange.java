@@ -50,7 +50,7 @@ final class RunningRange implements RangeDataflow {
         this.viewIds = viewIds;
         this.limits = limits;
         this.store = limits.overflow() == null ? StateStore.inMemory() : StateStore.spillingTo(limits.overflow());
-        this.results = new Results(store, viewIds.size(), limits.rowBytes());
+        this.results = new Results(store, limits.rowBytes());
         this.timesheet = new Timesheet(program.steps().size(), limits.clocks());
         this.evictions = new Evictions(
                 new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows(), timesheet);

@@ -28,6 +28,9 @@ public final class ExchangeOperator extends Operator {
     /** About the most that one exchange holds before it hands rows to the post. */
     private static final int BUFFER_BYTES = 1 << 18;
 
+    /** Buffers that have held more than this are let go once the rows are few again. */
+    private static final int KEPT_BYTES = 1 << 15;
+
     private final int ranges;
     private final int self;
     private final boolean broadcast;
@@ -45,6 +48,7 @@ public final class ExchangeOperator extends Operator {
     private final @Nullable Repeats repeats;
 
     private int buffered;
+    private boolean hasBigBuffers;
 
     /** An exchange by these keys or, with none and {@code broadcast}, to every range. */
     public ExchangeOperator(Op.Exchange by, boolean broadcast, Columns columns, KeyRange here, Post post) {
@@ -102,7 +106,6 @@ public final class ExchangeOperator extends Operator {
         if (buffered == 0) {
             return;
         }
-        buffered = 0;
         RowBatch forAll = broadcast ? outgoing[0].build() : RowBatch.EMPTY;
         for (int range = 0; range < ranges; range++) {
             RowBatch rows = broadcast ? forAll : outgoing[range].build();
@@ -110,6 +113,12 @@ public final class ExchangeOperator extends Operator {
                 post.send(range, rows);
             }
         }
+        if (hasBigBuffers && buffered < KEPT_BYTES / 4) {
+            Arrays.setAll(outgoing, _ -> RowBatch.builder());
+            hasBigBuffers = false;
+        }
+        hasBigBuffers |= buffered > KEPT_BYTES;
+        buffered = 0;
     }
 
     /** Takes what the same operator sent, in this range and others. */

@@ -8,9 +8,9 @@ import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.state.Tally;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Map;
 
 /** A range's output in the current step: for each view, by its place in the group, changes to its rows and errors. */
 public final class Results {
@@ -21,17 +21,13 @@ public final class Results {
     private final Tally tally;
 
     private final RowBuilder entry = new RowBuilder();
-    private final Changes[] pieces;
     private final int maxRowBytes;
     private boolean keepsErrors;
 
     /** A row of more than {@code maxRowBytes} becomes an error. */
-    public Results(StateStore store, int views, int maxRowBytes) {
+    public Results(StateStore store, int maxRowBytes) {
         this.maxRowBytes = maxRowBytes;
         this.tally = store.tally();
-        this.pieces = IntStream.range(0, views)
-                .mapToObj(_ -> new Changes(RowBatch.builder(), RowBatch.builder()))
-                .toArray(Changes[]::new);
     }
 
     /** From now on an ERROR in a result's column stays there, for the reader to raise if it needs that row. */
@@ -87,9 +83,9 @@ public final class Results {
         return tally.isEmpty();
     }
 
-    /** Removes about {@code maxBytes} of changes. The caller must build, and so empty, each builder. */
-    public SortedMap<Integer, Changes> take(int maxBytes) {
-        SortedMap<Integer, Changes> taken = new TreeMap<>();
+    /** Removes about {@code maxBytes} of changes. */
+    public Map<Integer, Changes> take(int maxBytes) {
+        Int2ObjectMap<Changes> taken = new Int2ObjectLinkedOpenHashMap<>();
         for (long bytes = 0; bytes < maxBytes; bytes += entry.length()) {
             long diff = tally.take(entry);
             if (diff == 0) {
@@ -97,10 +93,7 @@ public final class Results {
             }
             int mark = (int) RowFormat.word(entry.data(), 0);
             int view = mark < 0 ? ~mark : mark;
-            Changes changes = pieces[view];
-            if (changes.rows.isEmpty() && changes.errors.isEmpty()) {
-                taken.put(view, changes);
-            }
+            Changes changes = taken.computeIfAbsent(view, _ -> new Changes(RowBatch.builder(), RowBatch.builder()));
             int start = RowFormat.skip(entry.data(), 0);
             (mark < 0 ? changes.errors : changes.rows).add(diff, entry.data(), start, entry.length() - start);
         }
