@@ -86,7 +86,7 @@ public interface RangeDataflow {
 
     Usage usage();
 
-    /** Stops the operators that work only for these views and others that it has given up on, and soon frees their state. */
+    /** Between two stages, stops the operators that work only for these views and others that it has given up on, and soon frees their state. */
     void evict(List<Long> views);
 
     /** The views that it has given up on, when told to or because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */

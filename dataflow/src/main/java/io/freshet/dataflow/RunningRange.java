@@ -37,9 +37,6 @@ final class RunningRange implements RangeDataflow {
     /** How many of the evicted views the other ranges have been told of. */
     private int announced;
 
-    /** The views to evict before the next pass. A checkpoint may be under way until then. */
-    private BitSet told = new BitSet();
-
     /** The stage that runs next, which is 0 between passes. */
     private int nextStage;
 
@@ -131,7 +128,7 @@ final class RunningRange implements RangeDataflow {
     public void evict(List<Long> views) {
         BitSet places = new BitSet();
         views.stream().mapToInt(viewIds::indexOf).filter(place -> place >= 0).forEach(places::set);
-        told = places;
+        evictions.evict(places);
     }
 
     @Override
@@ -203,7 +200,6 @@ final class RunningRange implements RangeDataflow {
     }
 
     private void betweenPasses() {
-        evictions.evict(told);
         if (!evictions.evicted().isEmpty()) {
             circuit.discardStopped();
         }

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,9 @@ final class Slices {
     private final RangeMemory memory;
     private final SliceScheduler scheduler;
     private final List<Slice> slices;
-    private List<Long> toEvict = List.of();
+
+    /** What any slice has given up on, or all have been told to. One that begins a stage later needn't find it out for itself. */
+    private volatile List<Long> evicted = List.of();
 
     private static final class Slice {
         final RangeDataflow dataflow;
@@ -51,6 +54,9 @@ final class Slices {
         RangeOutput output;
 
         boolean isFilled;
+
+        int evictionsPassedOn;
+        int evictionsTaken;
 
         Slice(RangeDataflow dataflow) {
             this.dataflow = dataflow;
@@ -115,6 +121,7 @@ final class Slices {
     void rest(Moment step, Runnable done) {
         run(
                 place -> {
+                    passOnEvictions(slices.get(place));
                     slices.get(place).dataflow.rest();
                     takeOutput(slices.get(place), step);
                 },
@@ -167,9 +174,9 @@ final class Slices {
         run(place -> work.accept(slices.get(place).dataflow, place), (long) count * PIECE_BYTES, Priority.BULK, done);
     }
 
-    /** Gives up on these views before the next pass. It may be called during a job. */
-    void evict(List<Long> views) {
-        toEvict = views;
+    /** Gives up on these views before the next stage. It may be called during a job. */
+    synchronized void evict(List<Long> views) {
+        evicted = Stream.concat(evicted.stream(), views.stream()).distinct().toList();
     }
 
     /** Not during a job. */
@@ -201,16 +208,20 @@ final class Slices {
     }
 
     private void run(SliceScheduler.Job job, long bytes, Priority priority, Runnable done) {
-        if (!toEvict.isEmpty()) {
-            slices.forEach(slice -> slice.dataflow.evict(toEvict));
-            toEvict = List.of();
-        }
         if (count > 1 && memory.isDiskCheckDue()) {
             memory.checkDisk(slices.stream()
                     .mapToLong(slice -> slice.dataflow.diskBytes())
                     .sum());
         }
         scheduler.run(job, bytes, priority, done);
+    }
+
+    private void passOnEvictions(Slice slice) {
+        List<Long> views = evicted;
+        if (views.size() > slice.evictionsPassedOn) {
+            slice.dataflow.evict(views);
+            slice.evictionsPassedOn = views.size();
+        }
     }
 
     /** A chunk costs much the same however few its rows, so the small ones of a table go in together. */
@@ -295,7 +306,13 @@ final class Slices {
         @Override
         public void work(int place) {
             Slice slice = slices.get(place);
+            passOnEvictions(slice);
             slice.sent = stage.apply(slice);
+            List<Long> own = slice.dataflow.evicted();
+            if (own.size() > slice.evictionsTaken) {
+                slice.evictionsTaken = own.size();
+                evict(own);
+            }
             if (slice.sent.isEmpty() && (slice.dataflow.stepComplete() || hasOutput(slice))) {
                 takeOutput(slice, step);
             }

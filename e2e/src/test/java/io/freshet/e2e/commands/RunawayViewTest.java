@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunawayViewTest {
     @Test
@@ -50,9 +52,11 @@ class RunawayViewTest {
     }
 
     /** The join would give 400 million rows, and is far from the limit on memory when its neighbour has to go on. */
-    @Test
-    void aJoinThatExplodesLaterLeavesItsGroupWithoutARebuildOfTheOthers() {
-        try (TestCluster cluster = TestCluster.start(List.of("shop"), "--set", "worker.join_rows=100000")) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void aJoinThatExplodesLaterLeavesItsGroupWithoutARebuildOfTheOthers(int slices) {
+        try (TestCluster cluster = TestCluster.start(
+                List.of("shop"), "--set", "worker.join_rows=100000", "--set", "placement.slices=" + slices)) {
             cluster.psql(
                             "CREATE TABLE shop.t (id int PRIMARY KEY, k int)",
                             "CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM shop.t a JOIN shop.t b USING (k) WHERE (a.id + b.id) % 7 = 0;"
