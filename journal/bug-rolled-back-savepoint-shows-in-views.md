@@ -10,3 +10,5 @@ files in which the capture leader kept such transactions had no checksum.
 **Test.** `PostgresChangesTest.aSavepointThatWasSpilledAndRolledBackLeavesNothing`. `PostgresTablesTest` now checks that its big transaction was spilled by the server, where it checked that it was streamed.
 
 **Cost.** A transaction beyond `logical_decoding_work_mem` waits on the decoded server's disk, and crosses the network only after its commit. Not measured.
+
+Streaming has since [come back, with proof of each savepoint's outcome](postgres-big-transactions.md).
