@@ -9,3 +9,5 @@
 **Test.** `BacklogTest`.
 
 **Cost.** A CRC of each 128 KB, twice.
+
+**Since.** [A copy](capture-in-chunks.md) no longer has a backlog, so the file, its test and the script are gone.

@@ -10,7 +10,10 @@ final class Stretches {
     /** What such a command counts for among the bytes in flight. */
     static final int WEIGHT = 256 << 10;
 
-    private static final long MOST_ROWS = 4096;
+    private static final long MOST_ROWS = 16_384;
+
+    /** Sixteen commands are in flight, and each may delete all that it finds. */
+    private static final int MOST_BYTES = 1 << 20;
 
     interface Maker {
         Command of(long from, long to);
@@ -25,7 +28,12 @@ final class Stretches {
      * @param moreRows those of other tables that each command also reads
      */
     Stretches(Intake log, long tableId, long moreRows) {
-        long each = Math.clamp(Standing.MOST_CHANGE_BYTES / (log.standing().widestRow(tableId) + 1), 1, MOST_ROWS);
+        long each = Math.clamp(
+                Math.min(
+                        Standing.MOST_CHANGE_BYTES / (log.standing().widestRow(tableId) + 1),
+                        MOST_BYTES / (log.meanRowBytesOf(tableId) + 1)),
+                1,
+                MOST_ROWS);
         this.count = 1 + (log.rowsOf(tableId) + log.stagedRowsOf(tableId) + moreRows) / each;
     }
 

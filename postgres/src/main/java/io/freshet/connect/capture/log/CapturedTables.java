@@ -285,8 +285,8 @@ final class CapturedTables {
                 copies.put(copies.withId(copied.copy()).after(copied));
                 yield null;
             }
-            case Command.Purge purge -> resolver.purge(purge);
-            case Command.Merge merge -> resolver.merge(merge);
+            case Command.Purge purge -> resolver.purge(purge, pool);
+            case Command.Merge merge -> resolver.merge(merge, pool);
             case Command.Abandon _ -> {
                 copies.clear();
                 origin = null;

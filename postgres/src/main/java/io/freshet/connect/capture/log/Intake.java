@@ -135,6 +135,11 @@ public final class Intake {
         return table == null ? 0 : table.rowCount();
     }
 
+    public long meanRowBytesOf(long tableId) {
+        Table table = tables.database().find(tableId);
+        return table == null ? 0 : table.byteSize() / Math.max(1, table.rowCount());
+    }
+
     /** How many of a table's rows the big transaction on its way has changed. */
     public long stagedRowsOf(long tableId) {
         Overlay staged = tables.database().staged(tableId);

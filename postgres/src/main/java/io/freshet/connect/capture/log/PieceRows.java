@@ -10,8 +10,6 @@ import io.freshet.source.state.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,30 +63,12 @@ final class PieceRows implements Rows {
         }
         List<Row> wanted = List.copyOf(rows.values());
         int turns = Math.ceilDiv(wanted.size(), KEYS_PER_TURN);
-        AtomicInteger begun = new AtomicInteger();
-        AtomicInteger left = new AtomicInteger(turns);
-        CompletableFuture<Boolean> done = new CompletableFuture<>();
-        Runnable finder = () -> {
-            try {
-                for (int turn = begun.getAndIncrement(); turn < turns; turn = begun.getAndIncrement()) {
-                    wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))
-                            .forEach(Row::found);
-                    if (left.decrementAndGet() == 0) {
-                        done.complete(true);
-                    }
-                }
-            } catch (RuntimeException | Error e) {
-                done.completeExceptionally(e);
-                throw e;
-            }
-        };
-        for (int helper = 0; helper < Math.min(Math.min(MOST_HELPERS, pool.threads() - 1), turns / 4); helper++) {
-            pool.execute(Pool.Priority.PROMPT, finder);
-        }
-        finder.run();
-        if (turns > 0) {
-            done.join();
-        }
+        SideBySide.run(
+                pool,
+                MOST_HELPERS,
+                turns,
+                turn -> wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))
+                        .forEach(Row::found));
     }
 
     long[] tableIds() {

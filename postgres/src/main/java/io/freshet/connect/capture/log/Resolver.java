@@ -195,14 +195,14 @@ final class Resolver {
         return table != null && table.rowCount() > 0;
     }
 
-    LogEntry.Fill purge(Command.Purge purge) {
-        byte[] deletes = sweeper.purge(purge);
+    LogEntry.Fill purge(Command.Purge purge, Pool pool) {
+        byte[] deletes = sweeper.purge(purge, pool);
         Changes.of(deletes).forEach(database::write);
         return new LogEntry.Fill(deletes);
     }
 
-    LogEntry.Piece merge(Command.Merge merge) {
-        return new LogEntry.Piece(emptyAmong(merge.tableId()), sweeper.merge(merge));
+    LogEntry.Piece merge(Command.Merge merge, Pool pool) {
+        return new LogEntry.Piece(emptyAmong(merge.tableId()), sweeper.merge(merge, pool));
     }
 
     private Rows stored() {
