@@ -39,6 +39,16 @@ Lumen at full size on a quiet 32-core virtual machine, with trace lines added to
 96% of `routing_board`'s rows leave before the last pass begins. The store finishes 0.03 to 0.3 s after the worker in most runs, and the mirrors 0.13 to 0.5 s after that. So the tail fell from
 3.9 s to about 0.4, and **what is left is computing**.
 
+At `30f8e0eb`, with 16 slices and the changes below, one cluster took the three in turn:
+
+| | slowest group computed | stored | at subscribers' queues | worst freshness | target |
+| --- | --- | --- | --- | --- | --- |
+| `COPY` | 3.30 | 3.32 | 3.6, 3.8 | 3.8 | 2 |
+| `UPDATE` | 2.31 | 2.25 (the biggest view) | 2.8, 2.9 | 2.9 | 3 |
+| `DELETE` | 3.22 | 3.26 | 3.4, 3.4 | 3.6 | 2 |
+
+The `COPY`'s 3.8 is the run's worst, and the others are read from its timeline of seconds, which gave 3.6 for the `COPY`.
+
 ## The limit, and wrong guesses
 
 The estimate was 18 CPU-seconds on 13 spare cores, or 1.4 s. In the cluster the holders took 25 to 30 CPU-seconds, and the steady load left about 12 cores. So the limit on this machine is about 2.2 s
@@ -52,9 +62,11 @@ until the dataflow or the steady load gets cheaper. Yet the workers used only 7 
 | both | 3.4 |
 | 16 slices, no niceness, passes of 8 MB | 2.3 |
 
-All but the first have the merging put off, as below. Both guesses were wrong: only width helped. Bigger passes just lengthened the last one, in which aggregates are flushed. For the group over `shipments` alone
+All but the first have the merging put off, as below. Both guesses were wrong: only width helped, and the later run with 16 slices (3.2 s) did not repeat that. It differs in having niceness and passes of 4 MB, so those may matter at this width. Bigger passes just lengthened the last one, in which aggregates are flushed. For the group over `shipments` alone
 that pass takes 0.6 to 1.8 s.
 
 - **Merging at the sources** took 5 cores in the same seconds (voters 5.1 and replicas 3.4, against 2.7 and 1.1 when it was put off). It now starts 4 s after the seal.
 - **A cluster's first big step is the slowest**: 5.1 s of computing, against 3.2 for the second `COPY`. In one run the workers spent 2.4 cores in the kernel then, and 0.9 in the compiler.
+- **A stored record lost a field.** A staged step's mark no longer needed the number of pieces, and the codec was thought to skip any field that a reader doesn't know. It skips only nullable ones, so a
+  checkpoint that the last release took in the middle of a step could not be read. A test of an upgrade under load found that before any release.
 - **The shard still applies pieces on one thread.** Hash slices there would need a new checkpoint format. It mostly keeps up with the workers, so that was left. It will matter once computing takes under a second.

@@ -29,7 +29,8 @@ a step behind for good. So the bound is that position's moment, plus the time si
 the whole backlog too. So a holder takes the oldest 0.6 s first.
 
 In `three-failures` at full size, each group's backlog now goes in three or four big leaps, which begin while the replicas are still replaying (1.3 to 1.5 s). Recovery was still 7.7 s, against 8.1 to 8.5, in one
-run with 8 slices: each of four groups has 1.3 to 1.7 million rows to compute, at 1.7 to 4.7 µs a row. [Computing is the limit](streaming-big-steps.md#the-limit-and-wrong-guesses).
+run with 8 slices: each of four groups has 1.3 to 1.7 million rows to compute, at 1.7 to 4.7 µs a row. At `30f8e0eb` it was 5.9 s, where the target is 3, and the views over `orders` alone reached 0.9 s, where it is 0.4. They share their workers and the machine with the groups that are catching up.
+[Computing is the limit](streaming-big-steps.md#the-limit-and-wrong-guesses).
 
 ## A paused holder
 
