@@ -43,3 +43,23 @@ starts just after a checkpoint, so the first write to each page logs all of it: 
 | with all, 30,000 a second, while the workers were already 0.4 to 1 s behind | 2.5 | 2.4 | 2.4 | |
 
 Where it passed 2 s, the workers had no time to spare for the step that makes up the gap.
+
+## Full size with the hold
+
+`./freshet bench --postgres --hold --warm-up 10 --seconds 20 --check-every 400` at `7c618d17`, in one run on a quiet 32-core virtual machine whose host took about 2.5 cores away. **The targets of 400 ms at p99 and 2 s at worst are missed.**
+
+| | |
+| --- | --- |
+| freshness: median, p99, worst | 650, 2,114, 3,104 ms |
+| commits a second, of 40,000 | 37,259, and 15 s behind their schedule |
+| reads a second, of 2,400 | 1,027 |
+| cores: the primaries' sessions, the standbys and decoding, Freshet, the driver, idle | 10 to 11, 1.6 to 1.9, 8.4, 2.8, 7 |
+| p99 of a moment's verdict, a step, its applying, its delivery | 177, 470, 134, 717 ms |
+
+The servers never worked off the backlog of the warm-up. In an earlier run, at `2d7cb44b`, they made 20,000 to 42,000 commits a second. At any instant 110 to 200 sessions were waiting for `WALWrite`, and up to 27 for a relation's lock, which is the hold.
+So the one disk that all six servers and Freshet sync to limits the commits, and the hold does not. No run was made with native subscriptions in Freshet's place.
+
+That doesn't explain the reads, or why delivery, which touches no disk, takes 50 ms at the median while cores are idle and no thread of Freshet's is much more than half busy. One guess is untested. This kernel groups processes by session
+(`sched_autogroup_enabled`), and each PostgreSQL backend starts its own. A whole node, and the whole driver, then weigh as much as one of several hundred backends that wake together.
+
+Even with that mended, a rest of up to 300 ms between holds leaves little of 400 ms for a view over several sources.
