@@ -25,6 +25,7 @@ class ScaleSimulationTest {
                         activity.links() < (atWork.contains(activity.node().name()) ? 70 : 25));
 
         String machine = cluster.sim.config().node(atWork.getFirst()).machine();
+        assertThat(machinesOfHolders(cluster)).contains(machine);
         for (NodeSpec node : cluster.sim.config().active(Role.WORKER)) {
             if (node.machine().equals(machine)) {
                 cluster.sim.node(node.name()).losePower();
@@ -32,6 +33,16 @@ class ScaleSimulationTest {
         }
         cluster.sim.runFor(Duration.ofSeconds(5));
         cluster.runUntilSettled();
-        assertThat(cluster.takeWorstLagMillis()).isBetween(300L, 2000L);
+        assertThat(machinesOfHolders(cluster)).isNotEmpty().doesNotContain(machine);
+        // A standby leaves each moment to a silent holder for 250 ms.
+        assertThat(cluster.takeWorstLagMillis()).isBetween(250L, 2000L);
+    }
+
+    private static List<String> machinesOfHolders(BigCluster cluster) {
+        return cluster.runs().stream()
+                .filter(RunLoad::leased)
+                .flatMap(run -> run.ranges().stream())
+                .map(range -> cluster.sim.config().node(range.worker()).machine())
+                .toList();
     }
 }
