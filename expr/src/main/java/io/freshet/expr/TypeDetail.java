@@ -1,6 +1,7 @@
 package io.freshet.expr;
 
 import io.freshet.core.codec.Tag;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,20 @@ public sealed interface TypeDetail {
         public String labelIn(Enumeration later, String label) {
             int place = labels.contains(label) ? later.ids.indexOf(ids.get(labels.indexOf(label))) : -1;
             return place < 0 ? label : later.labels.get(place);
+        }
+
+        /** These labels, with the ids that another enum has for what they were last called. */
+        public Enumeration carriedTo(Enumeration other, Enumeration last) {
+            List<String> kept = new ArrayList<>();
+            List<Long> otherIds = new ArrayList<>();
+            for (String label : labels) {
+                int place = other.labels.indexOf(last.labelIn(other, labelIn(last, label)));
+                if (place >= 0) {
+                    kept.add(label);
+                    otherIds.add(other.ids.get(place));
+                }
+            }
+            return new Enumeration(schema, name, kept, otherIds);
         }
 
         @Override

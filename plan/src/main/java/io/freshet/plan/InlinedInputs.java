@@ -3,7 +3,9 @@ package io.freshet.plan;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.TypeDetail;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 
@@ -80,12 +82,14 @@ final class InlinedInputs {
 
     /** Notes the identities that names have come to stand for, now that a source has other tables. */
     static void follow(Catalog catalog, String source, List<TableDef> before, Set<Long> lost) {
+        List<TypeDetail.Enumeration> earlier = enumsOf(before);
+        List<TypeDetail.Enumeration> present = enumsOf(catalog.tablesOf(source));
         for (InlinedDef user : List.copyOf(catalog.inlined())) {
             InlinedQuery query = user.query().mapReferences(input -> {
                 if (!input.schema().equals(source)) {
-                    return input;
+                    return withPresentLabels(input, earlier, present);
                 }
-                Reference known = input.without(lost);
+                Reference known = withPresentLabels(input.without(lost), earlier, present);
                 return known.tableIn(catalog)
                         .filter(_ -> known.lost() == null)
                         .map(table -> losesRenamedLabels(known, before, table)
@@ -99,6 +103,46 @@ final class InlinedInputs {
         }
     }
 
+    private static List<TypeDetail.Enumeration> enumsOf(List<TableDef> tables) {
+        return tables.stream()
+                .flatMap(table -> table.visibleColumns().stream())
+                .map(column -> column.type().scalar().detail())
+                .filter(TypeDetail.Enumeration.class::isInstance)
+                .map(TypeDetail.Enumeration.class::cast)
+                .toList();
+    }
+
+    /** Passes each enum that is gone, as after a RESYNC, to its namesake. With none, what its labels had come to be called is lost. */
+    private static Reference withPresentLabels(
+            Reference input, List<TypeDetail.Enumeration> earlier, List<TypeDetail.Enumeration> present) {
+        List<Reference.Column> columns = new ArrayList<>();
+        for (Reference.Column column : input.columns()) {
+            if (!(column.type().scalar().detail() instanceof TypeDetail.Enumeration written)
+                    || earlier.stream().noneMatch(written::isVersionOf)
+                    || present.stream().anyMatch(written::isVersionOf)) {
+                columns.add(column);
+                continue;
+            }
+            TypeDetail.Enumeration last =
+                    earlier.stream().filter(written::isVersionOf).findFirst().orElseThrow();
+            Optional<TypeDetail.Enumeration> namesake = present.stream()
+                    .filter(now ->
+                            now.schema().equals(last.schema()) && now.name().equals(last.name()))
+                    .findFirst();
+            if (namesake.isEmpty() && column.needed() && isRenamedIn(last, written)) {
+                return input.without(Set.of(input.relation()));
+            }
+            columns.add(namesake.map(now -> column.with(written.carriedTo(now, last)))
+                    .orElse(column));
+        }
+        return input.with(input.relation(), columns);
+    }
+
+    private static boolean isRenamedIn(TypeDetail.Enumeration last, TypeDetail.Enumeration written) {
+        return written.labels().stream()
+                .anyMatch(label -> !written.labelIn(last, label).equals(label));
+    }
+
     /** Once its labels have new ids, an enum is read by their names. That would be wrong if they have changed since the query was written. */
     private static boolean losesRenamedLabels(Reference input, List<TableDef> before, TableDef now) {
         return input.columns().stream()
@@ -110,8 +154,6 @@ final class InlinedInputs {
                         && before.stream()
                                 .flatMap(table -> table.types().stream())
                                 .anyMatch(type -> type.scalar().detail() instanceof TypeDetail.Enumeration last
-                                        && written.labels().stream()
-                                                .anyMatch(label -> !written.labelIn(last, label)
-                                                        .equals(label))));
+                                        && isRenamedIn(last, written)));
     }
 }

@@ -33,6 +33,10 @@ public record Reference(
      * @param needed whether the query's answer depends on it, leaving {@link InheritedOrders} aside
      */
     public record Column(String name, long id, SqlType type, boolean needed) {
+        public Column with(TypeDetail.Enumeration labels) {
+            return new Column(name, id, type.withDetail(labels), needed);
+        }
+
         private boolean hasAny(Set<Long> identities) {
             return identities.contains(id)
                     || ColumnDef.labelIds(List.of(type)).stream().anyMatch(identities::contains);

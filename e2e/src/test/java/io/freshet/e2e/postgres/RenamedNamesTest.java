@@ -132,6 +132,50 @@ class RenamedNamesTest {
         }
     }
 
+    @Test
+    void aLabelInAPlainViewOrAFunctionKeepsItsValueThroughRenamingsAndResyncs() throws Exception {
+        try (Following database = Following.start(
+                        "relabeled",
+                        Following.shared(1),
+                        "CREATE TYPE e AS ENUM ('lo', 'hi'); CREATE TABLE t (id int PRIMARY KEY, m e)",
+                        "INSERT INTO t VALUES (1, 'lo'), (2, 'hi')");
+                Connection freshet = Following.freshet().connect(1)) {
+            Following.rows(
+                    freshet,
+                    "SET statement_timeout = '2min'",
+                    "TABLE relabeled.t",
+                    "CREATE SCHEMA labels",
+                    "SET search_path = labels",
+                    "CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN (SELECT id FROM relabeled.t WHERE m = 'lo')",
+                    "CREATE MATERIALIZED VIEW of_f AS SELECT f()",
+                    "CREATE MATERIALIZED VIEW base AS TABLE relabeled.t",
+                    "CREATE VIEW of_base AS SELECT id FROM base WHERE m = 'lo'",
+                    "CREATE VIEW of_table AS SELECT id FROM relabeled.t WHERE m = 'lo'",
+                    "CREATE VIEW of_cast AS SELECT 'lo'::relabeled.e AS m");
+            for (String step : List.of("resync", "rename", "resync", "rename")) {
+                if (step.equals("rename")) {
+                    database.write("ALTER TYPE e RENAME VALUE 'lo' TO 'x'; ALTER TYPE e RENAME VALUE 'hi' TO 'lo';"
+                            + " ALTER TYPE e RENAME VALUE 'x' TO 'hi'");
+                } else {
+                    long snapshots = database.snapshots();
+                    Following.rows(freshet, "ALTER SOURCE relabeled RESYNC");
+                    TestCluster.await("relabeled takes a new snapshot", () -> database.snapshots() > snapshots);
+                }
+                for (String query : List.of(
+                        "SELECT f()",
+                        "TABLE of_f",
+                        "TABLE of_base",
+                        "TABLE of_table",
+                        "SELECT id FROM relabeled.t JOIN of_cast USING (m)")) {
+                    assertThat(Following.rows(freshet, query))
+                            .as(query + " after " + step)
+                            .containsExactly("1");
+                }
+            }
+            Following.rows(freshet, "DROP SCHEMA labels CASCADE");
+        }
+    }
+
     private static void assertWaits(Connection freshet, String statement) throws SQLException {
         assertThatThrownBy(() -> Following.rows(freshet, "SET statement_timeout = '2s'", statement))
                 .hasMessageContaining("statement timeout");

@@ -6,6 +6,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.Ascii;
@@ -44,10 +45,10 @@ final class Coercion {
         ofLiterals = conventions.movedTo(zone);
     }
 
-    <T> T asWritten(@Nullable String zone, long unixMicros, Supplier<T> binder) {
+    <T> T asWritten(@Nullable String zone, long unixMicros, List<TypeDetail.Enumeration> enums, Supplier<T> binder) {
         Expr outerNow = now;
         Conventions outer = ofLiterals;
-        readLiteralsIn(zone);
+        ofLiterals = conventions.movedTo(zone).writtenFor(enums);
         if (unixMicros != 0) {
             fixNow(unixMicros);
         }

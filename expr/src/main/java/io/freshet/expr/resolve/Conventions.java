@@ -55,6 +55,10 @@ public record Conventions(
         return new Conventions(otherZone, collation, currency, writtenFor, encoding, origins);
     }
 
+    Conventions writtenFor(List<TypeDetail.Enumeration> enums) {
+        return new Conventions(zone, collation, currency, enums, encoding, origins);
+    }
+
     /** Reads a literal. As in a view of PostgreSQL's, a label stands for the same value after it has been renamed. */
     Datum parse(String text, SqlType type) {
         TypeDetail detail = type.scalar().detail();

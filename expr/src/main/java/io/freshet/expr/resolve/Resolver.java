@@ -354,8 +354,9 @@ public final class Resolver {
         return expressions.stream().map(Expr::type).toList();
     }
 
-    /** Binds a text whose literals are read in the zone, and unless that is 0 at the time, in which it was written. */
-    public <T> T asWritten(@Nullable String zone, long unixMicros, Supplier<T> binder) {
-        return coercion.asWritten(zone, unixMicros, binder);
+    /** Binds a text whose literals are read in the zone, for the enums, and unless that is 0 at the time, of its writing. */
+    public <T> T asWritten(
+            @Nullable String zone, long unixMicros, List<TypeDetail.Enumeration> enums, Supplier<T> binder) {
+        return coercion.asWritten(zone, unixMicros, enums, binder);
     }
 }

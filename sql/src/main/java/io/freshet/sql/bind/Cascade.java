@@ -41,6 +41,7 @@ final class Cascade {
         dropped.add(object);
         ids.add(object.id());
         catalog.viewOfRelation(object.id()).ifPresent(view -> ids.add(view.id()));
+        catalog.tableOfRelation(object.id()).ifPresent(table -> ids.add(table.id()));
     }
 
     /** Drops the views that pass a test, and the plain views and functions with a reference that does. */

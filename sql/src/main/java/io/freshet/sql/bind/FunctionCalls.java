@@ -15,6 +15,8 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Reference;
+import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -277,9 +280,10 @@ final class FunctionCalls {
         BoundText outerText = context.text;
         References outerReferences = context.references;
         function.query().references().forEach(References::checkKnown);
+        UnaryOperator<ViewDef> replanned = References.replannedIn(context);
+        List<Reference> meanings = new KnownEnums(context.catalog()).withPresentIds(function.query(), replanned);
         context.text = new BoundText(function.query().wording());
-        context.references = new References(
-                context, function.query().references(), References.replannedIn(context), References.Purpose.INLINING);
+        context.references = new References(context, meanings, replanned, References.Purpose.INLINING);
         try {
             Supplier<Selection> binder = () -> context.inlining.within(
                     function,
@@ -294,7 +298,7 @@ final class FunctionCalls {
             return function.quoted()
                     ? binder.get()
                     : context.resolver.asWritten(
-                            function.query().timeZone(), function.query().writtenAt(), binder);
+                            function.query().timeZone(), function.query().writtenAt(), KnownEnums.in(meanings), binder);
         } finally {
             context.text = outerText;
             context.references = outerReferences;

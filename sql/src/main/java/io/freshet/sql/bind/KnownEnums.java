@@ -5,6 +5,7 @@ import io.freshet.expr.TypeDetail.Enumeration;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SourceDef;
@@ -14,6 +15,7 @@ import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -69,12 +71,32 @@ final class KnownEnums {
      */
     List<Reference> withPresentIds(
             List<Reference> references, Plan plan, List<String> sources, UnaryOperator<ViewDef> replanned) {
+        return withPresentIds(
+                references, reference -> scanned(plan, scan -> isOf(reference, scan)), sources, replanned);
+    }
+
+    /** A plain view or a function has no plan, so its labels were last called what their tables call them. */
+    List<Reference> withPresentIds(InlinedQuery query, UnaryOperator<ViewDef> replanned) {
+        List<String> sources = Lists.map(query.references(), Reference::schema);
+        return withPresentIds(
+                query.references(),
+                reference -> near(sources).stream()
+                        .filter(now -> in(List.of(reference)).stream().anyMatch(now::isVersionOf))
+                        .toList(),
+                sources,
+                replanned);
+    }
+
+    private List<Reference> withPresentIds(
+            List<Reference> references,
+            Function<Reference, List<Enumeration>> lastSeen,
+            List<String> sources,
+            UnaryOperator<ViewDef> replanned) {
         return Lists.map(references, reference -> {
             if (in(List.of(reference)).isEmpty()) {
                 return reference;
             }
-            List<Enumeration> planned =
-                    Lists.concat(scanned(plan, scan -> isOf(reference, scan)), lastOfCasts(references));
+            List<Enumeration> planned = Lists.concat(lastSeen.apply(reference), lastOfCasts(references));
             return reference.with(reference.relation(), Lists.map(reference.columns(), column -> {
                 if (!(column.type().scalar().detail() instanceof Enumeration written)) {
                     return column;
@@ -124,17 +146,7 @@ final class KnownEnums {
         if (now.isVersionOf(written)) {
             return column;
         }
-        List<String> labels = new ArrayList<>();
-        List<Long> ids = new ArrayList<>();
-        for (String label : written.labels()) {
-            int place = now.labels().indexOf(last.labelIn(now, written.labelIn(last, label)));
-            if (place >= 0) {
-                labels.add(label);
-                ids.add(now.ids().get(place));
-            }
-        }
-        Enumeration carried = new Enumeration(written.schema(), written.name(), labels, ids);
-        return new Reference.Column(column.name(), column.id(), column.type().withDetail(carried), column.needed());
+        return column.with(written.carriedTo(now, last));
     }
 
     /** A version of the same enum, or else one of the same name. */

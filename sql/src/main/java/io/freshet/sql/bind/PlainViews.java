@@ -108,12 +108,7 @@ final class PlainViews {
                 : catalog.rights().ownerOf(view.id());
         UnaryOperator<ViewDef> replanned = References.replannedIn(context);
         stored.references().forEach(References::checkKnown);
-        List<Reference> meanings = new KnownEnums(catalog)
-                .withPresentIds(
-                        stored.references(),
-                        Rel.UNIT.toPlan(),
-                        Lists.map(stored.references(), Reference::schema),
-                        replanned);
+        List<Reference> meanings = new KnownEnums(catalog).withPresentIds(stored, replanned);
         Databases databases = new Databases(catalog, KnownEnums.in(meanings));
         return Context.bind(
                 context.environment.as(role).withLiteralsIn(stored.timeZone()),
