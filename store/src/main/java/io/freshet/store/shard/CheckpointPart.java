@@ -44,9 +44,20 @@ sealed interface CheckpointPart {
             long uses,
             @Nullable Moment moment,
             long[] views,
-            Staging.@Nullable Mark staging,
+            @Nullable SavedMark staging,
             int stagedPieces)
             implements CheckpointPart {}
+
+    /** The count of the step's pieces is not used, and is 0 since format 5. */
+    record SavedMark(long to, boolean replace, int count) {
+        static SavedMark of(Staging.Mark mark) {
+            return new SavedMark(mark.to(), mark.replace(), 0);
+        }
+
+        Staging.Mark mark() {
+            return new Staging.Mark(to, replace);
+        }
+    }
 
     @Tag(7)
     record StagedRows(FencingToken token, ViewDelta rows) implements CheckpointPart {}

@@ -106,7 +106,12 @@ public final class ShardCheckpoint implements Checkpoint {
         FencingToken token = lease.token();
         return Pieces.concat(List.of(
                 Pieces.one(new SavedLease(
-                        lease.holder(), lease.uses(), lease.moment(), views, staging.mark(), staging.pieces())),
+                        lease.holder(),
+                        lease.uses(),
+                        lease.moment(),
+                        views,
+                        CheckpointPart.SavedMark.of(staging.mark()),
+                        staging.pieces())),
                 staging.snapshot().map(rows -> new StagedRows(token, rows))));
     }
 

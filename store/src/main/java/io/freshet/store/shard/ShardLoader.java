@@ -89,7 +89,7 @@ public final class ShardLoader {
         Lease lease = new Lease(timeline(holder.token()), holder.run(), holder.rank(), saved.moment());
         lease.count(holder.progress(), saved.uses() - holder.progress());
         if (saved.staging() != null) {
-            lease.setStaging(new Staging(saved.staging(), saved.stagedPieces(), limits.maxStepBytes()));
+            lease.setStaging(new Staging(saved.staging().mark(), saved.stagedPieces(), limits.maxStepBytes()));
         }
         shard.leases()
                 .install(

@@ -1,0 +1,72 @@
+package io.freshet.e2e;
+
+import io.freshet.core.codec.Tag;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Describes types as the codec lays them out: a record by its fields' types, and a choice by {@code TAG=TYPE} for each case. */
+final class StoredShapes {
+    private static final String PREFIX = "io.freshet.";
+
+    private final Map<String, List<String>> parts = new TreeMap<>();
+
+    private StoredShapes() {}
+
+    /** Prints a file for {@link ReleasedShapesTest}, given the names of the stored types. */
+    static void main(String[] roots) throws ClassNotFoundException {
+        of(List.of(roots)).forEach((name, own) -> System.out.println((name + " " + String.join(" ", own)).strip()));
+    }
+
+    /** These types, and all that they are made of. */
+    static Map<String, List<String>> of(List<String> roots) throws ClassNotFoundException {
+        StoredShapes shapes = new StoredShapes();
+        for (String root : roots) {
+            var _ = shapes.nameOf(Class.forName(PREFIX + root, false, StoredShapes.class.getClassLoader()));
+        }
+        return shapes.parts;
+    }
+
+    private String nameOf(AnnotatedType type) {
+        String mark = type.isAnnotationPresent(Nullable.class) ? "?," : "";
+        if (type instanceof AnnotatedParameterizedType generic) {
+            Class<?> raw = (Class<?>) ((ParameterizedType) generic.getType()).getRawType();
+            return Stream.of(generic.getAnnotatedActualTypeArguments())
+                    .map(this::nameOf)
+                    .collect(Collectors.joining(",", mark + raw.getSimpleName() + ",", ""));
+        }
+        return mark + nameOf((Class<?>) type.getType());
+    }
+
+    private String nameOf(Class<?> type) {
+        if (!type.isRecord() && !type.isEnum() && !type.isSealed()) {
+            return type.getSimpleName();
+        }
+        String name = type.getName().replace(PREFIX, "");
+        if (parts.putIfAbsent(name, List.of()) == null) {
+            Stream<String> own = type.isRecord()
+                    ? Stream.of(type.getRecordComponents()).map(field -> nameOf(field.getAnnotatedType()))
+                    : casesOf(type);
+            parts.put(name, own.toList());
+        }
+        return name;
+    }
+
+    private Stream<String> casesOf(Class<?> type) {
+        if (type.isEnum()) {
+            return Stream.of(type.getFields())
+                    .filter(Field::isEnumConstant)
+                    .map(constant -> constant.getAnnotation(Tag.class).value() + "=" + constant.getName());
+        }
+        return type.isRecord()
+                ? Stream.of(type.getAnnotation(Tag.class).value() + "=" + nameOf(type))
+                : Stream.of(type.getPermittedSubclasses()).flatMap(this::casesOf);
+    }
+}
