@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.KeyRange;
 import io.freshet.sim.SimNode;
-import io.freshet.source.client.PushedChanges;
-import io.freshet.source.client.PushedLogs;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -22,12 +20,12 @@ class PushedLogTest {
 
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private SimulatedSource source;
-    private PushedLogs logs;
+    private SourceChanges logs;
     private long head;
 
     private final class Reader {
         final Selection selection;
-        final PushedChanges stream;
+        final SourceChanges.Reader stream;
         long position = head;
 
         Reader(String table, KeyRange range, int... columns) {
@@ -57,7 +55,7 @@ class PushedLogTest {
         source = new SimulatedSource(
                 1, SCHEMA.replace("s.", SimulatedSource.NAME + "."), "storage.memory_bytes", memoryBytes);
         ((CompositeMeterRegistry) source.client.metrics()).add(metrics);
-        logs = new PushedLogs(source.client);
+        logs = SourceChanges.connect(source.client);
     }
 
     private void load(long first, long last) {

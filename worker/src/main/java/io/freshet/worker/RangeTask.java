@@ -16,7 +16,7 @@ import io.freshet.dataflow.optimize.Hints;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
-import io.freshet.source.client.PushedLogs;
+import io.freshet.source.SourceChanges;
 import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +30,7 @@ final class RangeTask implements Refresh.Ending {
     private static final Logger LOG = LoggerFactory.getLogger(RangeTask.class);
 
     private final Env loop;
-    private final PushedLogs logs;
+    private final SourceChanges logs;
     private final Runnable onChange;
     private final Run run;
     private final KeyRange range;
@@ -46,7 +46,7 @@ final class RangeTask implements Refresh.Ending {
     /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
     RangeTask(
             Env worker,
-            PushedLogs logs,
+            SourceChanges logs,
             StateBudget budget,
             Checkpoints saved,
             Work.Build build,

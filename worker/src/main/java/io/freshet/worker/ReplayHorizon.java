@@ -2,7 +2,7 @@ package io.freshet.worker;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.source.client.PushedChanges;
+import io.freshet.source.SourceChanges;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class ReplayHorizon {
     private record Need(long position, long tickMicros) {}
 
-    private final Function<String, PushedChanges.@Nullable Replayed> replicas;
+    private final Function<String, SourceChanges.@Nullable Replayed> replicas;
 
     /** For each source, the moments that moved it beyond what its replica was last heard to have. */
     private final Map<String, Deque<Need>> needs = new TreeMap<>();
 
     private Frontier last;
 
-    ReplayHorizon(Frontier start, Function<String, PushedChanges.@Nullable Replayed> replicas) {
+    ReplayHorizon(Frontier start, Function<String, SourceChanges.@Nullable Replayed> replicas) {
         this.replicas = replicas;
         this.last = start;
         start.withoutTime().sources().forEach(source -> needs.put(source, new ArrayDeque<>()));
@@ -44,7 +44,7 @@ final class ReplayHorizon {
     long tickMicros(long nowNanos) {
         long horizon = Long.MAX_VALUE;
         for (Map.Entry<String, Deque<Need>> source : needs.entrySet()) {
-            PushedChanges.Replayed heard = replicas.apply(source.getKey());
+            SourceChanges.Replayed heard = replicas.apply(source.getKey());
             Deque<Need> unreplayed = source.getValue();
             while (heard != null && !unreplayed.isEmpty() && unreplayed.getFirst().position <= heard.position()) {
                 unreplayed.removeFirst();

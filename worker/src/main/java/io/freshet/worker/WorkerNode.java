@@ -12,7 +12,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
-import io.freshet.source.client.PushedLogs;
+import io.freshet.source.SourceChanges;
 import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ import java.util.Queue;
 public final class WorkerNode implements Node {
     private final Env env;
     private final WorkerId id;
-    private final PushedLogs logs;
+    private final SourceChanges logs;
     private final StateBudget budget;
     private final Checkpoints checkpoints;
     private final LeaderLink<Work.Report, Work.Orders> controller;
@@ -36,7 +36,7 @@ public final class WorkerNode implements Node {
 
     private WorkerNode(Env env) {
         this.env = env;
-        this.logs = new PushedLogs(env);
+        this.logs = SourceChanges.connect(env);
         this.budget = new StateBudget(env.config().get(ClusterSetting.WORKER_MEMORY_BYTES));
         this.checkpoints = new Checkpoints(env.disk());
         this.id = new WorkerId(env.self().name(), env.random().nextLong());

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.source.client.PushedChanges;
+import io.freshet.source.SourceChanges;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,21 +12,21 @@ import org.junit.jupiter.api.Test;
 class ReplayHorizonTest {
     @Test
     void itEndsAtTheFirstMomentThatAReplicaLackedAndMovesOnInRealTime() {
-        Map<String, PushedChanges.Replayed> heard = new HashMap<>();
+        Map<String, SourceChanges.Replayed> heard = new HashMap<>();
         ReplayHorizon horizon = new ReplayHorizon(Frontier.parse("a:0,b:0"), heard::get);
         for (long seq = 1; seq <= 100; seq++) {
             horizon.scheduled(new Moment(seq, 0, 25_000 * seq, Frontier.of(Map.of("a", seq, "b", seq / 50))));
         }
         assertThat(horizon.tickMicros(0)).isEqualTo(Long.MAX_VALUE);
 
-        heard.put("a", new PushedChanges.Replayed(9, 0));
-        heard.put("b", new PushedChanges.Replayed(0, 0));
+        heard.put("a", new SourceChanges.Replayed(9, 0));
+        heard.put("b", new SourceChanges.Replayed(0, 0));
         assertThat(horizon.tickMicros(0)).isEqualTo(250_000);
         assertThat(horizon.tickMicros(30_000_000)).isEqualTo(280_000);
 
-        heard.put("a", new PushedChanges.Replayed(100, 0));
+        heard.put("a", new SourceChanges.Replayed(100, 0));
         assertThat(horizon.tickMicros(0)).isEqualTo(1_250_000);
-        heard.put("b", new PushedChanges.Replayed(2, 0));
+        heard.put("b", new SourceChanges.Replayed(2, 0));
         assertThat(horizon.tickMicros(0)).isEqualTo(Long.MAX_VALUE);
     }
 }

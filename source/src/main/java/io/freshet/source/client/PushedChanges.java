@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.source.Selection;
+import io.freshet.source.SourceChanges;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceReader.TableRows;
 import io.freshet.source.log.LogWalk;
@@ -18,19 +19,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's reads of a source's changes, out of its process's {@link PushedLogs}. They are delivered as a {@link SourceReader.RowStream}
- * delivers them. A big read is cut up on the pool.
+ * One loop's reads of a source's changes, out of its process's {@link PushedLogs}. A big read is cut up on the pool.
  */
-public final class PushedChanges implements SourceReader.Stream {
+final class PushedChanges implements SourceChanges.Reader {
     private static final int INLINE_BYTES = 384 << 10;
     private static final int TASK_BYTES = 1 << 20;
     private static final int TASKS_AHEAD = 3;
 
     /** With more, rows can be far bigger than the log, and only a replica's reads bound their chunks. */
     private static final int MOST_PADDING_BYTES = 64;
-
-    /** How far the replica in use had replayed, and when this process heard so. */
-    public record Replayed(long position, long heardNanos) {}
 
     private record Read(long after, long upto, SourceReader.Sink<TableRows> sink) {}
 
@@ -72,7 +69,7 @@ public final class PushedChanges implements SourceReader.Stream {
         this.cursor = join.apply(() -> env.execute(this::advance));
     }
 
-    /** See {@link SourceReader.RowStream#changes}. */
+    @Override
     public void changes(long after, long upto, SourceReader.Sink<TableRows> sink) {
         Check.that(after < upto, "there are no changes in (%d, %d]", after, upto);
         reads.add(new Read(after, upto, sink));
@@ -80,8 +77,8 @@ public final class PushedChanges implements SourceReader.Stream {
         env.execute(this::advance);
     }
 
-    /** Null until a replica has been heard from. */
-    public @Nullable Replayed replayed() {
+    @Override
+    public SourceChanges.@Nullable Replayed replayed() {
         return cursor.replayed();
     }
 

@@ -4,6 +4,7 @@ import io.freshet.core.KeyRange;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.Selection;
+import io.freshet.source.SourceChanges;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryQueue;
 import io.freshet.source.log.LogEntry;
@@ -55,7 +56,7 @@ final class PushedLog implements Gate.Purpose {
     private @Nullable Timer reasons;
     private @Nullable String replica;
     private @Nullable String waitingFor;
-    private PushedChanges.@Nullable Replayed replayed;
+    private SourceChanges.@Nullable Replayed replayed;
     private long edition;
     private boolean isFed;
     private boolean closed;
@@ -110,7 +111,7 @@ final class PushedLog implements Gate.Purpose {
 
     @Override
     public synchronized void onProgress(long position) {
-        replayed = new PushedChanges.Replayed(position, env.nanoTime());
+        replayed = new SourceChanges.Replayed(position, env.nanoTime());
     }
 
     @Override
@@ -259,7 +260,7 @@ final class PushedLog implements Gate.Purpose {
             }
         }
 
-        PushedChanges.@Nullable Replayed replayed() {
+        SourceChanges.@Nullable Replayed replayed() {
             synchronized (PushedLog.this) {
                 return replayed;
             }

@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.runtime.Env;
 import io.freshet.source.Selection;
+import io.freshet.source.SourceChanges;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ import java.util.Map;
  * A process's input: one stream of each source's log, however many of its loops read that source. A replica pushes entries as it replays
  * them, and the readers cut them up here. A reader whose entries are not here, because it is new or far behind, reads them by itself.
  */
-public final class PushedLogs {
+public final class PushedLogs implements SourceChanges {
     private static final long MOST_BYTES = 512 << 20;
 
     private record Key(String source, KeyRange range) {}
@@ -22,14 +23,13 @@ public final class PushedLogs {
     private final long maxBytes;
     private final Map<Key, PushedLog> logs = new LinkedHashMap<>();
 
-    /** The streams' links belong to this loop. */
     public PushedLogs(Env env) {
         this.env = env;
         this.maxBytes = Math.min(MOST_BYTES, env.mapMemoryBytes() / 4);
     }
 
-    /** Opens a stream for the loop that calls this, which may be any. */
-    public synchronized PushedChanges open(Env reader, String source, Selection selection) {
+    @Override
+    public synchronized SourceChanges.Reader open(Env reader, String source, Selection selection) {
         logs.values().removeIf(PushedLog::isClosed);
         return new PushedChanges(reader, source, selection, onNews -> {
             Key key = new Key(source, selection.range());
