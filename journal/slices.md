@@ -35,7 +35,43 @@ the heap for each slice. The critical path adds up the slowest slice of each sta
 Sixteen look cheap partly because nothing moved to files. Beyond eight, slices now divide the limit for a structure.
 
 **The limit.** At full size, on 16 slices, the four groups over `shipments` take 20 CPU-seconds for the `COPY` and 24 for deleting it again. The critical path is 0.7 and
-0.8 s, and no stage is left to one slice. So a step is bounded by free cores: 1.2 s on the 17 that full Lumen and its driver leave.
+0.8 s, and no stage is left to one slice. So a step is bounded by free cores: 1.2 s on the 17 or so that full Lumen and its driver leave.
+
+## Against workers
+
+Full Lumen on quiet 32-core machines. The old design's figures are those reported for `24e90e26`, and were not taken again beside the new. The new rows are single
+runs of 12 to 20 s that began 20 s after the fill, so they include its aftermath. No number of workers in between was measured.
+
+| design | workers | p99, ms | worst, ms | workers' cores | all nodes' cores | fill, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| old | 6 | about 75 | | 3.5 | 15.6 to 15.9 | 22 |
+| old | 200 | 1,100 and 1,700 | | | 26 to 27 | |
+| `6413d2cf`, with 16 slices | 6 | 165 | 407 | 5.0 | 18.5 | 30 |
+| the same | 200 | 179 | 336 | 6.5 | 19.7 | 29 |
+| `6413d2cf`, 8 slices | 6 | 137 | 277 | 3.8 | 16.5 | 26 |
+| with the changes of `9c1c91be`, 8 slices | 6 | 115 | 317 | 3.8 | 16.9 | 30 |
+
+So 194 workers that stand by cost 1.5 cores and 28 GiB, and commits' p99 was 482 ms in that run, against 50. Their time goes to heartbeats, timers and compiling those. A run of `7f5252fe` with 200 workers had not ended when it was stopped
+at 200 s. Its virtual cores had waited 540 s for the host's, where other runs waited 1 to 44. Whether that was the whole cause is not known.
+
+| `bench-scale-out --rows 600000`, thousands of changes a second | 2 cores | 16 cores | times |
+| --- | --- | --- | --- |
+| old, as processes (`e8f1750`, a busy machine) | 58 | 242 | 4.2 |
+| slices, and sending before computing: as processes | | 206 and 284 | |
+| the same as threads, with at most 8 slices | 57 | 177 and 181 | 3.1 |
+| `7f5252fe`, with the log pushed to workers: as processes | 57 and 61 | 365 and 379 | 6.3 |
+| the same as threads | 52 and 54 | not measured | |
+
+The old design in the simulator, with ten times Lumen on 10 / 100 / 1,000 machines:
+
+| node | messages a second | MB a second | connections | cores | cores that it can use |
+| --- | --- | --- | --- | --- | --- |
+| controller | 8,400 / 8,700 / 12,700 | 0.9 / 0.8 / 1.4 | 370 / 850 / 5,670 | 0.35 / 0.34 / **0.62** | 1 |
+| source voter | 7,300 / 7,400 / 7,600 | 15 / 15 / 15 | 42 / 51 / 70 | **0.51** / 0.41 / **0.51** | 1 |
+| replica | 900 / 1,400 / 10,000 | 13 / 13 / 13 | 26 / 45 / 231 | 0.14 / 0.16 / **0.51** | 1 |
+| store voter | 12,000 / 12,000 / 12,400 | 9 / 9 / 9 | 165 / 168 / 187 | 0.43 / 0.48 / **0.58** | 1 |
+| gateway | 63,900 / 63,900 / 63,900 | 13 / 13 / 13 | 8,150 / 8,150 / 8,150 | 1.5 / 1.5 / 1.5 | 8 |
+| worker | 10,100 / 3,600 / 4,500 | 42 / 8 / 1.3 | 195 / 64 / 89 | 1.85 / 0.59 / 0.61 | 8 / 2 / 2 |
 
 ## What we had wrong
 
