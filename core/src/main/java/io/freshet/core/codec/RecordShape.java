@@ -1,8 +1,6 @@
 package io.freshet.core.codec;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,65 +10,59 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordShape implements Shape {
     private final Class<?> type;
-    private final MethodHandle constructor;
-    private final MethodHandle[] accessors;
-    /** Found on first use, since a record may contain itself. */
-    private volatile Shape @Nullable [] fields;
+
+    /** Found on first use, since a record may contain itself. Threads that race find equal ones. */
+    private @Nullable Layout layout;
+
+    private volatile @Nullable Constructor<?> constructor;
+
+    private record Layout(Shape[] shapes, RecordCode.Fields fields) {}
 
     RecordShape(Class<?> type) {
         this.type = type;
-        RecordComponent[] components = type.getRecordComponents();
-        Class<?>[] types =
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-        accessors = new MethodHandle[components.length];
-        try {
-            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-            constructor = lookup.findConstructor(type, MethodType.methodType(void.class, types))
-                    .asSpreader(Object[].class, types.length)
-                    .asType(MethodType.methodType(Object.class, Object[].class));
-            for (int i = 0; i < components.length; i++) {
-                accessors[i] = lookup.unreflect(components[i].getAccessor()).asType(MethodType.genericMethodType(1));
-            }
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("no encoding for " + type.getName(), e);
-        }
     }
 
-    private Shape[] fields() {
-        Shape[] known = fields;
+    private Layout layout() {
+        Layout known = layout;
         if (known == null) {
-            known = Arrays.stream(type.getRecordComponents())
+            Shape[] shapes = Arrays.stream(type.getRecordComponents())
                     .map(component -> Shapes.of(component.getAnnotatedType()))
                     .toArray(Shape[]::new);
-            fields = known;
+            known = new Layout(shapes, RecordCode.generate(type, shapes));
+            layout = known;
         }
         return known;
     }
 
     @Override
     public void write(@Nullable Object value, Output out) {
-        Shape[] shapes = fields();
-        out.writeUnsigned(shapes.length);
-        for (int i = 0; i < shapes.length; i++) {
-            shapes[i].write(invoke(accessors[i], value), out);
+        if (value == null) {
+            throw new IllegalArgumentException("a " + type.getName() + " that isn't @Nullable is null");
         }
-    }
-
-    private @Nullable Object invoke(MethodHandle accessor, @Nullable Object value) {
-        try {
-            return (Object) accessor.invokeExact(value);
-        } catch (Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new IllegalArgumentException("can't read a field of " + type.getName(), e);
-        }
+        Layout known = layout();
+        out.writeUnsigned(known.shapes.length);
+        known.fields.writer().accept(value, out);
     }
 
     @Override
     public Object read(Input in) {
-        Shape[] shapes = fields();
+        Layout known = layout();
         int written = in.readCount();
         in.enter();
+        try {
+            return written == known.shapes.length
+                    ? known.fields.reader().apply(in)
+                    : readOtherVersion(in, known.shapes, written);
+        } catch (CodecException e) {
+            throw e;
+        } catch (RuntimeException | ReflectiveOperationException e) {
+            throw new CodecException("not a valid " + type.getSimpleName(), e);
+        } finally {
+            in.leave();
+        }
+    }
+
+    private Object readOtherVersion(Input in, Shape[] shapes, int written) throws ReflectiveOperationException {
         @Nullable Object[] values = new Object[shapes.length];
         for (int i = 0; i < shapes.length; i++) {
             if (i < written) {
@@ -82,17 +74,14 @@ final class RecordShape implements Shape {
         for (int unknown = shapes.length; unknown < written; unknown++) {
             Shapes.OrNull.skip(in);
         }
-        in.leave();
-        return construct(values);
-    }
-
-    private Object construct(@Nullable Object[] values) {
-        try {
-            return (Object) constructor.invokeExact(values);
-        } catch (Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new CodecException("not a valid " + type.getSimpleName(), e);
+        Constructor<?> known = constructor;
+        if (known == null) {
+            known = type.getDeclaredConstructor(Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new));
+            known.setAccessible(true);
+            constructor = known;
         }
+        return known.newInstance(values);
     }
 }

@@ -158,18 +158,21 @@ final class Shapes {
     }
 
     private static <T> Shape shape(BiConsumer<T, Output> writer, Function<Input, T> reader) {
-        return new Shape() {
-            @Override
-            @SuppressWarnings("unchecked") // A shape is only ever given values of the type that it was derived from.
-            public void write(@Nullable Object value, Output out) {
-                writer.accept((T) requireNonNull(value, "a field that isn't @Nullable is null"), out);
-            }
+        return new Plain<>(writer, reader);
+    }
 
-            @Override
-            public Object read(Input in) {
-                return reader.apply(in);
-            }
-        };
+    /** A record, since the compiler takes a constant record's fields for constants too. */
+    private record Plain<T>(BiConsumer<T, Output> writer, Function<Input, T> reader) implements Shape {
+        @Override
+        @SuppressWarnings("unchecked") // A shape is only ever given values of the type that it was derived from.
+        public void write(@Nullable Object value, Output out) {
+            writer.accept((T) requireNonNull(value, "a field that isn't @Nullable is null"), out);
+        }
+
+        @Override
+        public Object read(Input in) {
+            return reader.apply(in);
+        }
     }
 
     /**
