@@ -11,6 +11,9 @@ public final class Heap {
     public static final long BYTES =
             Math.min(Runtime.getRuntime().maxMemory(), Long.getLong(PROPERTY, Integer.MAX_VALUE) << 20);
 
+    /** What tables and recent entries take shares of. Half of a small heap goes to what doesn't shrink with it, such as messages in transit. */
+    public static final long FOR_CACHES = Math.clamp(2 * (BYTES - (96L << 20)), BYTES / 2, BYTES);
+
     private Heap() {}
 
     /** One of so many equal parts, for something that gains nothing from more than {@code most}. */

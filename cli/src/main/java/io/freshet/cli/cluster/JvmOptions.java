@@ -15,7 +15,7 @@ final class JvmOptions {
     /** A row of the largest size is copied about 25 times on its way through a node. This is idle otherwise. */
     private static final long REQUEST_ROOM_MB = 512;
 
-    private static final long MIN_HEAP_FOR_CONCURRENT_MB = 150;
+    private static final long SMALL_HEAP_MB = 256;
 
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
     private static final int QUIET_CONTROLLER_NODES = 100;
@@ -81,7 +81,6 @@ final class JvmOptions {
     /** A worker may stand by for good, or fill a run on every core and then stand by again. */
     private static List<String> forWorker(long coresEach) {
         return List.of(
-                "-Xms32m",
                 "-XX:ParallelGCThreads=" + Math.clamp(coresEach, 4, 16),
                 "-XX:MaxTenuringThreshold=1", // What outlasts a step is state.
                 "-XX:G1PeriodicGCInterval=120000");
@@ -99,27 +98,30 @@ final class JvmOptions {
     }
 
     private static List<String> collector(Role role, long heapMb, Machine machine) {
-        // The serial collector stops a node for up to a second once a few hundred megabytes are live.
-        if (machine.cores() <= Machine.FEW_CORES || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
+        boolean isSmall = heapMb < SMALL_HEAP_MB;
+        // The serial collector is the cheapest. But it stops a node for up to a second once a few hundred megabytes
+        // are live, and lets a small heap under load take twice its plan.
+        if (role == Role.CONTROLLER || (isSmall ? role == Role.CAPTURE : machine.cores() <= Machine.FEW_CORES)) {
             return SERIAL_COLLECTOR;
         }
         return List.of(
                 "-XX:+UseG1GC",
-                "-Xms" + Math.min(256, heapMb / 4) + "m",
+                "-Xms" + Math.min(64, heapMb / 4) + "m",
                 "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:MaxNewSize=" + Math.min(heapMb / 4, youngMb(role)) + "m",
-                "-XX:G1HeapRegionSize=4m",
+                "-XX:G1HeapRegionSize=" + (isSmall ? 1 : 4) + "m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
-                "-XX:GCTimeRatio=4", // With these three, a heap stays near the size of its contents.
+                // With these three, a heap stays near the size of its contents.
+                "-XX:GCTimeRatio=" + (isSmall ? 1 : 4),
                 "-XX:MinHeapFreeRatio=10",
                 "-XX:MaxHeapFreeRatio=30",
-                // It would start fewer cycles, which was not measured, but leave the garbage of a fill until the heap
-                // is nearly
-                // full. Turn it on in java_options where memory is to spare. See journal/collectors-and-compilers.md.
+                // It would start fewer cycles, which was not measured, but leave the garbage of a fill until the
+                // heap is nearly full. Turn it on in java_options where memory is to spare.
+                // See journal/collectors-and-compilers.md.
                 "-XX:-G1UseAdaptiveIHOP",
-                "-XX:ParallelGCThreads=4",
+                "-XX:ParallelGCThreads=" + Math.min(isSmall ? 2 : 4, machine.cores()),
                 "-XX:ConcGCThreads=1",
-                "-XX:+UseTransparentHugePages");
+                isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages");
     }
 
     /** A few seconds' garbage at 40,000 commits a second. */

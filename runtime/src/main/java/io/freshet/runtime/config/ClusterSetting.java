@@ -40,7 +40,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<String> PASSWORD = text("password");
     public static final ClusterSetting<String> JAVA_OPTIONS = text("java_options");
     public static final ClusterSetting<Long> MEMORY_MB = count("memory_mb", 0, 0, Integer.MAX_VALUE);
-    public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", HEAP / 3);
+    public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", Heap.FOR_CACHES / 3);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
     /** When the nodes were first placed, in seconds since 1970 by the clock of whoever did that, or 0 if it isn't known. */
@@ -70,7 +70,7 @@ public final class ClusterSetting<T> {
             time("consensus.failure_timeout_ms", "ms", 350, 100);
     public static final ClusterSetting<Long> CONSENSUS_CHECKPOINT_BYTES = bytes("consensus.checkpoint_bytes", 64 * MB);
     public static final ClusterSetting<Long> CONSENSUS_MEMORY_BYTES =
-            bytes("consensus.memory_bytes", Heap.share(8, 24 * MB));
+            bytes("consensus.memory_bytes", Math.min(Heap.FOR_CACHES / 8, 24 * MB));
     public static final ClusterSetting<Long> CONSENSUS_DISK_RESERVE_BYTES =
             bytes("consensus.disk_reserve_bytes", 256 * MB);
 
@@ -88,7 +88,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> SOURCE_DATA_BYTES = bytes("source.data_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_TRANSACTION_BYTES = bytes("source.transaction_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_WINDOW_BYTES =
-            bytes("source.window_bytes", Math.min(HEAP / 8, 256 * MB));
+            bytes("source.window_bytes", Math.min(Heap.FOR_CACHES / 8, 256 * MB));
     public static final ClusterSetting<Long> SOURCE_DIRECT_REPLICAS =
             count("source.direct_replicas", 4, 1, Integer.MAX_VALUE);
     public static final ClusterSetting<Long> SOURCE_REPLICA_CHECKPOINT_BYTES =
