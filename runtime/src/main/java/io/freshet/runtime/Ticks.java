@@ -17,9 +17,9 @@ public final class Ticks {
     /** After so many windows the rate without ticks is measured again. */
     private static final int WINDOWS_PER_TRIAL = 50;
 
-    private static final int WINDOWS_OF_PROOF = 4;
+    private static final int WINDOWS_OF_PROOF = 2;
     private static final long FIRST_REST_NANOS = WINDOW_NANOS;
-    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(13).toNanos();
+    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(6).toNanos();
     private static final double KEPT_SHARE = 0.9;
 
     private final long tickNanos;
@@ -31,6 +31,7 @@ public final class Ticks {
     /** How many requests a window had without ticks, or 0 while there are none. */
     private double freeRequests;
 
+    private double lastRequests;
     private int windows;
     private long restNanos = FIRST_REST_NANOS;
     private long restUntil;
@@ -55,6 +56,7 @@ public final class Ticks {
             double perWindow = (double) requests * WINDOW_NANOS / elapsed;
             if (elapsed >= WINDOW_NANOS || perWindow < freeRequests / 2) {
                 freeRequests = freeRequests == 0 ? tryTicks(nowNanos, perWindow) : judgeTicks(nowNanos, perWindow);
+                lastRequests = perWindow;
                 windowStart = nowNanos;
                 requests = 0;
                 changesOfClient = 0;
@@ -66,15 +68,19 @@ public final class Ticks {
     private double tryTicks(long nowNanos, double perWindow) {
         windows = 0;
         boolean wouldShare = perWindow * tickNanos / WINDOW_NANOS >= 2 && changesOfClient > requests / 4;
-        return wouldShare && nowNanos - restUntil >= 0 ? perWindow : 0;
+        // The rate after a stall is no measure of what is to come.
+        boolean isSteady = Math.abs(perWindow - lastRequests) <= (1 - KEPT_SHARE) * perWindow + chance(perWindow);
+        return wouldShare && isSteady && nowNanos - restUntil >= 0 ? perWindow : 0;
     }
 
     private double judgeTicks(long nowNanos, double perWindow) {
-        // Two standard deviations of the difference of two Poisson counts.
-        double chance = 2 * Math.sqrt(2 * freeRequests);
+        double chance = chance(freeRequests);
         if (perWindow < Math.max(freeRequests / 2, KEPT_SHARE * freeRequests - chance)) {
-            restUntil = nowNanos + restNanos;
-            restNanos = Math.min(LONGEST_REST_NANOS, 4 * restNanos);
+            // A rate that held up at first has fallen for some other reason.
+            if (windows == 0) {
+                restUntil = nowNanos + restNanos;
+                restNanos = Math.min(LONGEST_REST_NANOS, 4 * restNanos);
+            }
             return 0;
         }
         if (++windows == WINDOWS_OF_PROOF) {
@@ -83,5 +89,10 @@ public final class Ticks {
         // New clients may be of the other kind.
         boolean hasGrown = perWindow > 1.25 * freeRequests + chance;
         return hasGrown || windows == WINDOWS_PER_TRIAL ? 0 : freeRequests;
+    }
+
+    /** Two standard deviations of the difference of two Poisson counts. */
+    private static double chance(double count) {
+        return 2 * Math.sqrt(2 * count);
     }
 }

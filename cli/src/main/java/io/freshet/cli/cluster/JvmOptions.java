@@ -104,24 +104,35 @@ final class JvmOptions {
         if (role == Role.CONTROLLER || (isSmall ? role == Role.CAPTURE : machine.cores() <= Machine.FEW_CORES)) {
             return SERIAL_COLLECTOR;
         }
-        return List.of(
+        long youngMb = Math.min(heapMb / 4, youngMb(role));
+        List<String> options = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
                 "-Xms" + Math.min(64, heapMb / 4) + "m",
                 "-XX:+ExplicitGCInvokesConcurrent",
-                "-XX:MaxNewSize=" + Math.min(heapMb / 4, youngMb(role)) + "m",
+                "-XX:MaxNewSize=" + youngMb + "m",
                 "-XX:G1HeapRegionSize=" + (isSmall ? 1 : 4) + "m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
                 // With these three, a heap stays near the size of its contents.
                 "-XX:GCTimeRatio=" + (isSmall ? 1 : 4),
-                "-XX:MinHeapFreeRatio=10",
-                "-XX:MaxHeapFreeRatio=30",
+                "-XX:MinHeapFreeRatio=5",
+                "-XX:MaxHeapFreeRatio=20",
                 // It would start fewer cycles, which was not measured, but leave the garbage of a fill until the
                 // heap is nearly full. Turn it on in java_options where memory is to spare.
                 // See journal/collectors-and-compilers.md.
                 "-XX:-G1UseAdaptiveIHOP",
                 "-XX:ParallelGCThreads=" + Math.min(isSmall ? 2 : 4, machine.cores()),
                 "-XX:ConcGCThreads=1",
-                isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages");
+                isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages"));
+        if (role == Role.GATEWAY && machine.hasSpareCores()) {
+            // Each connection's objects are written again and again. It is cheaper to scan them once for each
+            // collection than whenever they have changed, and a smaller young generation would shorten no pause.
+            options.addAll(List.of(
+                    "-XX:-G1UseConcRefinement",
+                    "-Xms" + (youngMb + 64) + "m",
+                    "-XX:NewSize=" + youngMb + "m",
+                    "-XX:ParallelGCThreads=8"));
+        }
+        return options;
     }
 
     /** A few seconds' garbage at 40,000 commits a second. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a loop's looks at its sockets apart, so that each turn finds several messages. Being woken for a message costs
  * both ends more than handling it does. The pause is spent away from the sockets, where no sender has to wake the loop.
- * A timer or a task from another thread ends it, so work that takes many of those is no slower.
+ * Timers and other threads' tasks don't wait for its end, so work that takes many of those is no slower.
  */
 final class SpacedTurns implements IoHandler {
     /** A shorter pause would cost as much as it saves. */
@@ -38,6 +38,11 @@ final class SpacedTurns implements IoHandler {
                     LockSupport.parkNanos(Math.min(pause, context.delayNanos(System.nanoTime())));
                 }
                 pausing = null;
+                long now = System.nanoTime();
+                if (lookedAt + spacing - now >= LEAST_PAUSE_NANOS && context.delayNanos(now) >= LEAST_PAUSE_NANOS) {
+                    // Only a task has come. A look now would find a request whose answer would bring the next task.
+                    return 0;
+                }
             }
             lookedAt = System.nanoTime();
         }
