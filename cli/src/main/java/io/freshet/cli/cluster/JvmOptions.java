@@ -123,6 +123,10 @@ final class JvmOptions {
                 "-XX:ParallelGCThreads=" + Math.min(isSmall ? 2 : 4, machine.cores()),
                 "-XX:ConcGCThreads=1",
                 isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages"));
+        if (role != Role.WORKER) {
+            // RocksMaps relies on this to free the files of dropped maps.
+            options.add("-XX:MaxTenuringThreshold=2");
+        }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each
             // collection than whenever they have changed, and a smaller young generation would shorten no pause.

@@ -45,6 +45,12 @@ final class RocksMaps {
 
     private static final int RECLAIM_DELAY_SECONDS = 5;
 
+    /**
+     * G1's concurrent cycle takes young objects for live, so garbage that is partly young and partly old stays until it is all old.
+     * The launcher has that happen at an object's third collection.
+     */
+    private static final int CYCLES_TO_RECLAIM = 4;
+
     /** A slow reader or publisher holds a map for longer, and a quiet node might never collect again. */
     private static final List<Integer> LATER_RECLAIM_SECONDS = List.of(45, 900);
 
@@ -100,13 +106,19 @@ final class RocksMaps {
             after(RECLAIM_DELAY_SECONDS, () -> {
                 reclaiming.set(false);
                 long collection = collections.incrementAndGet();
-                System.gc();
+                collect();
                 LATER_RECLAIM_SECONDS.forEach(seconds -> after(seconds, () -> {
                     if (collections.get() == collection) {
-                        System.gc();
+                        collect();
                     }
                 }));
             });
+        }
+    }
+
+    private void collect() {
+        for (int i = 0; i < CYCLES_TO_RECLAIM && folders.get() > 0; i++) {
+            System.gc();
         }
     }
 
