@@ -1,6 +1,6 @@
 # A small plan of memory was exceeded
 
-Scripts: `small-plan-is-exceeded`, and one that is open: `plan-below-the-smallest-heaps-is-exceeded`. The developer found it, by measuring.
+Scripts: `small-plan-is-exceeded` and `plan-below-the-smallest-heaps-is-exceeded`. The developer found it, by measuring.
 
 **How it showed.** No node had been tried under a cap equal to its plan. It still hasn't: the machine's control groups were not ours to change. The developer measured anonymous resident memory instead,
 while 18 nodes loaded 3 million rows of 170 bytes, filled a join of them and took updates. Planned for 4,000 MB, they took 6,311. A cap would have killed some.
@@ -55,5 +55,18 @@ One run each, on 32 cores at a load of about 100. Shared classes, which the laun
 | shrinking heaps, and the workers cut | no | 3,745 |
 | the same, and the collection within 10 s | not noted | 3,183 |
 
-**Open** (`small-plan-is-exceeded`, `plan-below-the-smallest-heaps-is-exceeded`). All four causes stand. The plan doesn't count the floors, so it holds only while the workers and gateways leave part of their heaps unused. The 28 nodes of three sources, planned for 4,000 MB, took 4,515 with shrinking heaps, under a load of their tables alone.
-What is live under load already fills 128 MB, and refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.
+## What worked
+
+Both attempts had cut the wrong thing. The serial collector can shrink a heap only by stopping the node, and limits refuse work, where caches only spill.
+
+- Small heaps that hold data have G1, with regions of 1 MB and no huge pages. It shrinks a heap after a concurrent cycle. We had feared its own memory: it commits 43 MB, but little of that is ever touched.
+- In a heap of 128 MB, tables and recent entries get half of their usual shares (`Heap.FOR_CACHES`). No limit on requests has changed.
+
+The two were not measured apart. One run each, on 32 cores at a load of about 90, with no shared classes, MB:
+
+| planned for 4,000 | before | after | a source's voter, after | a replica |
+| --- | --- | --- | --- | --- |
+| 18 nodes, 3 million rows and a join | about 4,600 | 2,919 | 160 | 139 |
+| 28 nodes, three sources of a million rows | 4,515 or more | 3,805 | 167 to 184 | 150 |
+
+**What is left.** The plan still doesn't count the floors, so 28 nodes on 4,000 MB would pass it if their workers and stores were full too. Refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.

@@ -14,5 +14,18 @@ With 16 such clients and their gateway paused, a writer on another gateway waite
 
 **Cost.** One more field in the writers' protocol. Transactions that have conflicted twice run one at a time on a table, even on different rows. A query of over half a second may need one more try.
 
-**Open** (the second script). A statement that has to wait for another source's replicas insists meanwhile, and writers of the rows that it has read wait as long: 4 s, for a lag of 4 s. So they do if its gateway is paused.
-A single statement must never conflict, so it has to keep those rows from changing at some point. To read the other source first would put the two reads at no one moment. No other fix was tried.
+## One that was itself held up
+
+A statement that had to wait for another source's replicas insisted meanwhile, and writers of the rows that it had read waited as long: 4 s, for a lag of 4 s. So they did if its gateway was paused.
+A single statement must never conflict, so it has to keep those rows from changing at some point. To read the other source first would put the two reads at no one moment.
+
+| option | why, or why not |
+| --- | --- |
+| Never grant more than half a second | A statement that computes for longer would never commit on busy rows. |
+| Read the other source at its primary, and insist there too | It holds up that source's writers instead, and showing that both reads were of one moment still needs its replicas. Not built. |
+| **Tell working from waiting** | A writer signals every 100 ms while it insists, and half a second of silence ends that. A job gives way after 400 ms for which a replica had not replayed its position, or its view was stalled. |
+
+The script's longest waits are now 0.5 s with the pause and 0.4 s with the lag (`17be12e6`, one run). `BigStatementsTest` has the source's half of each.
+
+**Cost.** While that lag lasts, a statement that reads busy rows is run again and again, until its timeout. A query string or pipeline gives `40001` after 20 tries.
+A wait for the controller to give a moment doesn't count as being held up.
