@@ -82,7 +82,8 @@ The old design in the simulator, with ten times Lumen on 10 / 100 / 1,000 machin
 - **That a checkpoint's pause says what it costs.** Eight slices wrote 600 MB in 0.2 s, so by the old rule one was due every 8 s. They are now also spaced by CPU time.
 - **That moving state to files after a fill was in the background.** Every slice added its 8,192 rows to every step. With a quarter of that, the spacing of checkpoints and
   a thread for each 1 ms in place of 2, the p99 just after a fill went from 137 to 115 ms. The three were not measured apart.
-- **That the moving should then use every core.** Its code is cold, so that took 20 CPU-seconds where a crowded machine had taken 9.5. It stays narrow.
+- **That the moving should then use every core.** Its code is cold: one group's took 7.4 CPU-seconds on 8 threads, and 2.7 once warm. It stays narrow.
+  Draining 32 keys side by side has not been shown to help: four groups, cold, took 20 CPU-seconds with it, and 9.5 and 15 before, when the machine let fewer threads run at once.
 - **That eight slices would do.** They left cores idle in big steps, and `bench-scale-out` gained 3.1 times from 2 cores to 16. A run now gets up to 16 for its rows, and one for each eighth of a core of load.
 - **That a thread's niceness is its own.** A new thread inherits it and can't lower it, so a prompt thread that a spare one had started was spare for good. One thread now starts them all.
 - **That the record for rows from a replica was only a message.** Backups stored it too, and the test of kept backups caught the new field.
