@@ -36,6 +36,36 @@ class PostgresErasuresTest {
     }
 
     @Test
+    void aFailoverThatErasesOnlyAnAttachedPartitionStopsTheSource() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare(
+                        "unattached",
+                        servers,
+                        "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t DEFAULT",
+                        "CREATE TABLE more (id int PRIMARY KEY, n int); INSERT INTO more VALUES (77, 7); INSERT INTO t VALUES (1, 1)",
+                        "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t")) {
+            PostgresServer late = servers.standby();
+            run(servers.createSourceOnPrimary("unattached"));
+            showACommit(source);
+            source.awaitStandby();
+            late.stop("fast");
+            source.write("ALTER TABLE t ATTACH PARTITION more FOR VALUES IN (77)");
+            source.assertSame("unattached_v", ALL);
+            servers.primary().stop("immediate");
+            late.startAgain();
+            late.promote();
+            passTheOldHead(source, late);
+            run("ALTER SOURCE unattached SET (primary '%s')".formatted(servers.url(late, "unattached")));
+            TestCluster.await(
+                    "the source stops, or its view goes back",
+                    () -> source.status("state").equals("stopped")
+                            || !run("TABLE unattached_v").contains("77|7"));
+            assertThat(run("TABLE unattached_v")).containsExactly("1|1", "2|2", "77|7");
+            assertThat(source.status("waiting_for")).contains("erased commits");
+        }
+    }
+
+    @Test
     void aRestoreThatErasesOnlyDdlStopsTheSource() {
         try (PostgresCluster servers = new PostgresCluster();
                 Following source = Following.prepare("rewound", servers, TABLE)) {

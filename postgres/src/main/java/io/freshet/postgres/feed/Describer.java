@@ -160,6 +160,7 @@ final class Describer {
                 source, ledger, TableNames.of(ledger, bench.host().catalog(), source.name()));
         Map<Long, Followed> before = ledger.tables().stream().collect(Collectors.toMap(Followed::id, table -> table));
         List<Followed> tables = new ArrayList<>();
+        boolean partsChanged = false;
         for (Followed table : schema.follow(layout, position, each -> Optional.ofNullable(kept.get(each.oid())))) {
             Followed was = before.get(table.id());
             tables.add(was == null ? table.copiedAfter(position) : table.continuing(was));
@@ -167,11 +168,13 @@ final class Describer {
                     && !(was.published().equals(table.published())
                             && was.table().equals(table.table()))) {
                 altered.add(table.id());
+                partsChanged |= was.isByLeaf() && !tables.getLast().parts().equals(was.parts());
             }
         }
         Ledger next =
                 ledger.with(tables).remembering(schema.formerNames(tables)).losing(schema.lostAmong(tables));
-        if (next.revision() != ledger.revision()) {
+        // Views will show this DDL, so a later run of the server must prove that it has it.
+        if (partsChanged || next.revision() != ledger.revision()) {
             Upstream.Witness witness = continuity.witnessBy(position);
             next = next.after(new Ledger.Alteration(position, witness.digest()), head)
                     .witnessed(witness, ledger.definitions());
