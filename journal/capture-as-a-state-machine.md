@@ -41,8 +41,15 @@ The connector is told the head without its last bit, so it never sees such a pos
 ## Can the simulation fail?
 
 It breaks four rules of copying, one at a time, and needs wrong rows from each: a chunk that overtakes the stream, one that misses a commit which is decoded and not yet visible,
-a snapshot that is taken for a prefix of the log, and a renaming that goes unreported. All four are caught. The new code passed the simulation at its first run,
-so it has found no bug of copying yet.
+a snapshot that is taken for a prefix of the log, and a renaming that goes unreported. All four are caught. The first version passed at its first run. Two later changes did not, and were mended before they landed:
+
+- Capture asked the stores which views they had frozen on its source's own loop, which speaks only that source's protocols. The source stalled for good.
+- A fast path logged a chunk's inserts as they came, though the voter had put them beside the table. Replicas wrote them into the table itself, and crashed.
+
+Two it missed, and real servers showed:
+
+- Retired views went on stepping over a table that was set aside, whose new rows no logged change accounts for. No answer was wrong, but their groups were rebuilt again and again. They are now frozen too.
+- A change of partitions no longer changed its table's definition, so it was not among the DDL that a later run of the server must prove. A failover that erased an `ATTACH` went unnoticed. The model erases nothing that has been shown.
 
 ## Left over
 
