@@ -290,7 +290,7 @@ public final class Cluster {
             known = followed.unreadyAt(coming, controller.heads())
                     .filter(table -> controller.heads().has(table.source()))
                     .map(table -> "table " + table.qualifiedName() + ", which is being copied")
-                    .orElse(null);
+                    .orElse(known);
         }
         if (published == null) {
             return known != null ? known : "its contents, which the view store does not have yet";
