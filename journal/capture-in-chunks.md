@@ -71,3 +71,39 @@ Neither is always better. The source waits for up to a second, and then the tabl
 | Read the retired definition at its last right version | It goes on stepping, and that version is trimmed. A gateway with an old catalog could show it after another had shown the new one. |
 | Tell the workers to drop it | A paused standby would publish it later. |
 | **The store freezes it** | |
+
+## Results
+
+Single runs. The first five rows are from a busy machine, at `3f2d09a2` or just after.
+
+| Script | Now |
+| --- | --- |
+| `short-pause-starts-the-first-snapshot-again` | One snapshot, through a pause. |
+| `truncate-keeps-a-standbys-snapshot-from-ending` | 73 s on a link that needs 70, with no conflict. |
+| `snapshot-uses-up-the-servers-locks` | No error. |
+| `paused-capture-nodes-keep-their-locks-for-a-minute` | The `ALTER TABLE` got its lock within its 5 s. |
+| `frequent-ddl-on-one-table-stalls-every-view` | The other view was 0.1 s behind at worst, and 1.3 s with `TRUNCATE`. |
+| `dropping-a-partition-blocks-reads`, on 32 quiet cores at `847c2e13` | The view showed the drop after 0.6 s. At a load of 100 the scan took over a second, so the view was filled again in 4 to 6 s, and answered meanwhile. |
+
+## The speed of a first copy: missed
+
+The target for 20 million rows was 8 s and 100 CPU seconds. `first-copy-is-slow` took **60 s and 377 CPU seconds** at `847c2e13`, with 5.8 GB of disk, in one run on 32 cores. Four plain `COPY` sessions took 4.9 s.
+Release 0.3.0 had taken 56 s and 319 on another machine, with another table of that size. So no gain has been shown.
+
+A profile of 5 million rows, at `7e3b1e53` on a busy machine, had about 75 CPU seconds:
+
+| Where | CPU seconds | What was done |
+| --- | --- | --- |
+| three voters' loops, over a third of it one cache miss for each row | 18 | Lookups are prefetched, 32 at a time. |
+| zstd for the two replicas' logs | about 15 | A copy's entries are not compressed. |
+| two replicas' loops | 8 | Nothing. |
+| collecting garbage | 9 | Nothing. A map that grows copies each row about seven times. |
+| parsing `COPY` | about 5 | Nothing. |
+
+Checkpoints also wait for up to 2 GB of log while a table is copied. By the formula, each of the five copies would otherwise write the table out about four times over.
+None of these was timed by itself.
+
+The wrong guess was that 5 million rows would show what 20 million cost. A row cost more in the big run, in spite of those changes. The likely reason, not confirmed, is that the table no longer fits
+a voter's sixth of the heap. It then spills five times over, and each later row is first looked for on disk. Sizing the maps in advance was given up for that reason: it helps only tables that fit.
+
+Next to try: profile at full size; skip the lookup for rows that the stream can't have touched; let a node's voter and replica share one table; and write chunks straight to sorted files on several threads.
