@@ -32,3 +32,11 @@ function won over a closer one of the user's, so both now go by one measure of f
 | One row, where the plain view joins a second view to find the tenant | | 6.2 ms |
 
 A swap of two such views took 9 ms, and 25 ms beside 2,000 others. Exporting those took 45 ms.
+
+## Renamed labels
+
+A literal in a function or a plain view took whichever value had its name after PostgreSQL renamed an enum's labels. They now
+keep the labels' ids, and carry them over at a `RESYNC`. The new test then failed in one run of two, which showed a wider bug:
+a `RESYNC` while the renamed table was still being copied planned a frozen view from its old names, so an ordinary
+materialized view took the other value. It is now planned from its draft, and a plain view knows a label under the ids of
+both. A loop of renamings and resyncs went wrong in 2 rounds of 13 before, and in none of 18 after.

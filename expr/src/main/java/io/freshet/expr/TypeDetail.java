@@ -3,8 +3,10 @@ package io.freshet.expr;
 import io.freshet.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the values of a type mean, beyond what its kind and modifier say. */
@@ -41,15 +43,33 @@ public sealed interface TypeDetail {
 
         /** What one of this version's labels is called in a later one. Any other text is left as it is. */
         public String labelIn(Enumeration later, String label) {
-            int place = labels.contains(label) ? later.ids.indexOf(ids.get(labels.indexOf(label))) : -1;
-            return place < 0 ? label : later.labels.get(place);
+            for (int own = 0; own < labels.size(); own++) {
+                int place = labels.get(own).equals(label) ? later.ids.indexOf(ids.get(own)) : -1;
+                if (place >= 0) {
+                    return later.labels.get(place);
+                }
+            }
+            return label;
+        }
+
+        /** With those labels of another too that have these ids. A query then knows a label under several ids. */
+        public Enumeration keeping(Enumeration other, Set<Long> kept) {
+            List<String> all = new ArrayList<>(labels);
+            List<Long> allIds = new ArrayList<>(ids);
+            for (int place = 0; place < other.ids.size(); place++) {
+                if (kept.contains(other.ids.get(place))) {
+                    all.add(other.labels.get(place));
+                    allIds.add(other.ids.get(place));
+                }
+            }
+            return new Enumeration(schema, name, all, allIds);
         }
 
         /** These labels, with the ids that another enum has for what they were last called. */
         public Enumeration carriedTo(Enumeration other, Enumeration last) {
             List<String> kept = new ArrayList<>();
             List<Long> otherIds = new ArrayList<>();
-            for (String label : labels) {
+            for (String label : new LinkedHashSet<>(labels)) {
                 int place = other.labels.indexOf(last.labelIn(other, labelIn(last, label)));
                 if (place >= 0) {
                     kept.add(label);

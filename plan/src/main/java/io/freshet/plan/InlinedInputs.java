@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps plain views and functions in step with what they read, and with what uses them. */
 final class InlinedInputs {
@@ -87,9 +89,9 @@ final class InlinedInputs {
         for (InlinedDef user : List.copyOf(catalog.inlined())) {
             InlinedQuery query = user.query().mapReferences(input -> {
                 if (!input.schema().equals(source)) {
-                    return withPresentLabels(input, earlier, present);
+                    return withPresentLabels(input, earlier, present, catalog);
                 }
-                Reference known = withPresentLabels(input.without(lost), earlier, present);
+                Reference known = withPresentLabels(input.without(lost), earlier, present, catalog);
                 return known.tableIn(catalog)
                         .filter(_ -> known.lost() == null)
                         .map(table -> losesRenamedLabels(known, before, table)
@@ -114,7 +116,10 @@ final class InlinedInputs {
 
     /** Passes each enum that is gone, as after a RESYNC, to its namesake. With none, what its labels had come to be called is lost. */
     private static Reference withPresentLabels(
-            Reference input, List<TypeDetail.Enumeration> earlier, List<TypeDetail.Enumeration> present) {
+            Reference input,
+            List<TypeDetail.Enumeration> earlier,
+            List<TypeDetail.Enumeration> present,
+            Catalog catalog) {
         List<Reference.Column> columns = new ArrayList<>();
         for (Reference.Column column : input.columns()) {
             if (!(column.type().scalar().detail() instanceof TypeDetail.Enumeration written)
@@ -132,10 +137,18 @@ final class InlinedInputs {
             if (namesake.isEmpty() && column.needed() && isRenamedIn(last, written)) {
                 return input.without(Set.of(input.relation()));
             }
-            columns.add(namesake.map(now -> column.with(written.carriedTo(now, last)))
+            columns.add(namesake.map(
+                            now -> column.with(written.carriedTo(now, last).keeping(written, labelsOfViews(catalog))))
                     .orElse(column));
         }
         return input.with(input.relation(), columns);
+    }
+
+    /** A materialized view has the earlier ids until it switches. */
+    private static Set<Long> labelsOfViews(Catalog catalog) {
+        return Stream.concat(catalog.views().stream(), catalog.replacements().drafts().stream())
+                .flatMap(view -> ColumnDef.labelIds(view.types()).stream())
+                .collect(Collectors.toSet());
     }
 
     private static boolean isRenamedIn(TypeDetail.Enumeration last, TypeDetail.Enumeration written) {

@@ -149,6 +149,7 @@ class RenamedNamesTest {
                     "CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN (SELECT id FROM relabeled.t WHERE m = 'lo')",
                     "CREATE MATERIALIZED VIEW of_f AS SELECT f()",
                     "CREATE MATERIALIZED VIEW base AS TABLE relabeled.t",
+                    "CREATE MATERIALIZED VIEW stored AS SELECT id FROM relabeled.t WHERE m = 'lo'",
                     "CREATE VIEW of_base AS SELECT id FROM base WHERE m = 'lo'",
                     "CREATE VIEW of_table AS SELECT id FROM relabeled.t WHERE m = 'lo'",
                     "CREATE VIEW of_cast AS SELECT 'lo'::relabeled.e AS m");
@@ -165,6 +166,7 @@ class RenamedNamesTest {
                         "SELECT f()",
                         "TABLE of_f",
                         "TABLE of_base",
+                        "TABLE stored",
                         "TABLE of_table",
                         "SELECT id FROM relabeled.t JOIN of_cast USING (m)")) {
                     assertThat(Following.rows(freshet, query))

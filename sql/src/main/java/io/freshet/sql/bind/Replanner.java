@@ -228,12 +228,22 @@ public final class Replanner {
                 throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "it would depend on itself");
             }
             try {
-                next.put(view.id(), needsPlanning(view) ? plan(mend.apply(view)) : view);
+                next.put(view.id(), needsPlanning(view) ? plan(mend.apply(lastPlanned(view))) : view);
             } finally {
                 planning.remove(view.id());
             }
         }
         return next.getOrDefault(view.id(), view);
+    }
+
+    /** Only a frozen view's draft shows what its columns and labels were last called. */
+    private ViewDef lastPlanned(ViewDef view) {
+        return catalog.replacements().isFrozen(view.id())
+                ? catalog.replacements()
+                        .draftOf(view)
+                        .filter(draft -> draft.failure() == null && draft.sql().equals(view.sql()))
+                        .orElse(view)
+                : view;
     }
 
     private boolean needsPlanning(ViewDef view) {
