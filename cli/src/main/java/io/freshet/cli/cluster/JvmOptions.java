@@ -63,18 +63,23 @@ final class JvmOptions {
                             .count()));
         }
         options.addAll(sharedClasses());
+        List<String> theirs = new ArrayList<>();
         for (ClusterSetting<String> setting : List.of(
                 ClusterSetting.JAVA_OPTIONS,
                 ClusterSetting.javaOptionsOf(node.role().label()),
                 ClusterSetting.javaOptionsOf(node.name()))) {
             Arrays.stream(config.get(setting).split("\\s+"))
                     .filter(option -> !option.isEmpty())
-                    .forEach(options::add);
+                    .forEach(theirs::add);
         }
-        // A heap that the operator has sized is planned for whole.
-        if (options.stream().filter(option -> option.startsWith("-Xmx")).count() == 1) {
+        // A heap that the operator has sized is planned for whole, and may be smaller than ours would start.
+        if (theirs.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+            options.removeIf(option -> option.startsWith("-XX:NewSize="));
+            options.replaceAll(option -> option.startsWith("-Xms") ? "-Xms48m" : option);
+        } else {
             options.addFirst("-D" + Heap.PROPERTY + "=" + heapMb);
         }
+        options.addAll(theirs);
         return options;
     }
 
