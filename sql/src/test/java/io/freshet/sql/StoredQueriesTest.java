@@ -101,6 +101,17 @@ class StoredQueriesTest {
                         SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
     }
 
+    @Test
+    void onlyAQuotedBodyTakesAnArgumentWithItsOwnCollation() {
+        String view = "; CREATE MATERIALIZED VIEW v AS SELECT f('é' COLLATE unicode)";
+
+        assertThat(run("CREATE FUNCTION f(text) RETURNS text LANGUAGE sql AS 'SELECT upper($1)'" + view)
+                        .views())
+                .hasSize(1);
+        assertThatThrownBy(() -> run("CREATE FUNCTION f(text) RETURNS text RETURN upper($1)" + view))
+                .hasMessageContaining("collation of its own");
+    }
+
     private Catalog run(String script) {
         Catalog catalog = Catalog.empty(List.of("s"));
         String zone = null;

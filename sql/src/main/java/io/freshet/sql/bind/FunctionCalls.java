@@ -2,6 +2,7 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -273,7 +274,20 @@ final class FunctionCalls {
                             ? context.resolver.cast(given.get(arguments.size()), parameter.type(), CastContext.IMPLICIT)
                             : parameter.defaultOrNull(context.environment.zone()));
         }
+        if (!function.quoted() && arguments.stream().anyMatch(this::hasOwnCollation)) {
+            throw SqlException.unsupported("an argument of " + function.writtenName()
+                    + "() with a collation of its own, unless the function's body is quoted,");
+        }
         return arguments;
+    }
+
+    /** PostgreSQL runs an unquoted body in the default collation, and gives its result the argument's. */
+    private boolean hasOwnCollation(Expr argument) {
+        Collated own = argument.type().scalar().collated();
+        return own != null
+                && own.strength().compareTo(Collated.Strength.DEFAULT) > 0
+                && !own.collation()
+                        .equals(context.resolver.collate(argument, null).type().collation());
     }
 
     private Selection body(InlinedDef.Function function, List<Expr> arguments) {
