@@ -194,7 +194,8 @@ final class Lead {
 
     /** How long the next step has yet to wait. Readers' moments in which nothing moved need no steps of their own. */
     private Duration gapLeft(boolean paced) {
-        if (scheduled.frontier().equals(released.frontier())) {
+        // A run that is catching up would never be level while such moments pile up.
+        if (phase == Phase.READY && scheduled.frontier().equals(released.frontier())) {
             return interval.minusNanos(env.nanoTime() - releasedNanos);
         }
         return paced && backlog.stream().noneMatch(Pending::awaited) ? pace.left() : Duration.ZERO;
