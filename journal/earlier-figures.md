@@ -93,3 +93,76 @@ alone, at `09d8f19`. Every answer was right.
 | `bulk-load` | fresh 6.6 s after the lag ends. The `COPY` itself puts views at least 6.6 s behind, and commits up to 1.3 s. | 5 s: **missed** |
 | `reconnect`, with TLS | all current in 3.3 s; the machine was overloaded, and commits queued throughout | 5 s: met |
 | `steady`, with `client_tls` and `link_tls` on | freshness p50 36 ms, p99 71 ms; 12.9 cores, against 11.5 in a run without | |
+
+## Lumen at `983a9cb`
+
+```sh
+./freshet bench --json --warm-up 30 --seconds 30 --check-every 40
+```
+
+Commit `983a9cb` and release 0.2.0 took turns, three times each on new seeds, at full size on a virtual machine of 32 AMD EPYC vCPUs that ran nothing else.
+Every run held 40,000 commits a second, recomputed 53 answers, and found none wrong and no phantom. Steal is how many vCPUs were waiting for the host, on average.
+
+| | `983a9cb` | `6086a11` |
+| --- | --- | --- |
+| steal | 0.02, 0.01, 0.11 | 0.12, 0.04, 0.07 |
+| freshness p50, ms | 41, 40, 42 | 41, 41, 41 |
+| freshness p99, ms | 70, 68, 73 | 72, 72, 72 |
+| worst freshness, ms | 111, 117, 128 | 152, 174, 156 |
+| commit p99, ms | 12, 13, 17 | 13, 15, 14 |
+| read p99, ms | 12, 12, 16 | 13, 14, 16 |
+| fill, s | 22, 21, 21 | 28, 20, 20 |
+| cores, all nodes | 15.6, 15.0, 15.7 | 15.1, 15.5, 15.2 |
+| memory, GiB | 35.8, 37.0, 35.8 | 34.6, 35.9, 36.3 |
+
+### By role and stage, at an earlier commit
+
+```sh
+./freshet bench --json --warm-up 50 --seconds 45 --check-every 20
+```
+
+Commit `8bacb65` and release 0.1.0, `1a5ff21`, took turns, three times each on new seeds, with default settings: 10.1 million rows, 600 views and
+12,000 subscribers. Every run held 40,000 commits a second. Each recomputed one sample in 20, about 105 answers, and found none wrong and no phantom.
+
+All nodes and the driver shared one virtual machine that ran nothing else: 32 AMD EPYC vCPUs, 126 GiB, JDK 25. Nodes talked over loopback. The host had other
+tenants, and **steal** is how many vCPUs were waiting for it, on average. Latencies follow it closely. It fell from each run to the next, so
+the runs are listed in order, and only the third of each had a quiet host.
+
+| | `8bacb65` | `1a5ff21` | target |
+| --- | --- | --- | --- |
+| steal | 1.33, 0.66, 0.03 | 2.02, 1.01, 0.11 | |
+| freshness p50, ms | 57, 46, 40 | 52, 45, 40 | 50: met in two runs |
+| freshness p99, ms | 140, 98, 71 | 127, 85, 69 | 75: met only on the quiet host |
+| worst freshness, ms | 313, 215, 160 | 319, 255, 117 | 500: met |
+| p99 of the worst view, ms | 266, 183, 142 | 254, 127, 86 | 400: met |
+| commit p50, ms | 12.1, 8.2, 5.5 | 14.0, 7.0, 4.0 | |
+| commit p99, ms | 73, 35, 14 | 103, 41, 14 | 10: **missed** |
+| commit send delay p99, ms | 51, 14, 3 | 75, 22, 5 | |
+| read p50, ms | 8.7, 3.7, 1.6 | 7.4, 4.1, 1.9 | |
+| read p99, ms | 73, 30, 11 | 63, 29, 14 | 10: **missed** |
+| load, s | 19, 19, 17 | 29, 21, 19 | |
+| fill, s | 27, 24, 21 | 25, 21, 20 | 30: met |
+| cores, all nodes | 15.4, 14.7, 14.5 | 14.9, 15.3, 15.5 | 10: **missed** |
+| memory, the sum of the roles' peaks, GiB | 33.2, 34.1, 34.5 | 39.5, 38.7, 38.4 | 48: met |
+
+Memory is an eighth lower than in the release. The cores' ranges overlap: gateways and sources take fewer, and workers more. In each pair of runs, p99 freshness and
+the worst view's were higher than the release's, though the host was quieter.
+
+| role | cores | at `1a5ff21` | peak memory, MiB | at `1a5ff21` |
+| --- | --- | --- | --- | --- |
+| gateways | 5.50–5.70 | 5.97–6.29 | 4,536–4,732 | 4,084–4,162 |
+| workers | 3.34–3.81 | 2.85–2.88 | 9,494–9,598 | 13,348–16,143 |
+| sources | 2.82–2.92 | 3.22–3.61 | 8,616–9,859 | 8,694–9,876 |
+| stores | 1.87–1.93 | 1.85–1.89 | 5,022–5,079 | 5,674–5,872 |
+| replicas | 0.60–0.72 | 0.58–0.63 | 5,258–5,514 | 4,984–5,361 |
+| controllers and capture nodes | 0.26–0.33 | 0.26–0.28 | 765–940 | 789–807 |
+| driver, not counted above | 3.72–3.87 | 3.50–3.72 | 2,712–2,922 | 2,455–2,946 |
+
+| stage, at `8bacb65` | p50, ms | p99, ms |
+| --- | --- | --- |
+| `moment` | 3.5–7.1 | 10.8–18.9 |
+| `gate` | 1.3–1.8 | 8.2–14.3 |
+| `compute`, with standbys' longer steps | 4.1–4.7 | 28.7–38.0 |
+| `exchange` | 2.7–4.7 | 21.8–33.0 |
+| `apply` | 4.1–6.2 | 12.5–18.9 |
+| `delivery` | 1.0–2.7 | 7.1–38.0 |

@@ -1,0 +1,53 @@
+# Ticks, the short path and the spare follower
+
+## The problem
+
+Lumen took 15.8 to 16.9 cores, where the machine's costs for sockets, syncs and cache misses give a floor of about 4.4: gateways 1.75, workers 1.3, sources 0.75,
+stores 0.35 and replicas 0.25. No method was hot. A wake-up costs about 50 µs and a send about 10, and a loop that gets faster only wakes more often.
+
+## What was built
+
+Most of these were measured only together, so the third column is mostly from profiles, one each, at a quarter of the size on a busy machine.
+
+| change | commit | what it did by itself |
+| --- | --- | --- |
+| The driver hands saved commits back together, and never spins | `795732da` | With the release's cluster, overloaded: 75,000 commits a second, so no higher ceiling. In the final runs the driver took 3.0 to 3.3 cores, from 3.7. |
+| A short path for prepared writes, direct writes to sockets, and ticks | `b6cac0e8` | A commit took 16 µs of a gateway's loop, from 36 at half the rate. |
+| One encoder and one buffer for subscribers | `06a52df3` | Little. Encoding is still a quarter of delivery, and the kernel three fifths. |
+| A mirror loop for each shard | `6489be70` | Not measured apart. It is for the highest rate, and adds wake-ups. |
+| The spare follower rests | `fe54ef24` | Not measured apart. With ticks, sources woke 10,500 times a second, from 13,000 at half the rate. |
+| G1 and compact headers everywhere | `926bac48` | Gateways' memory halved. But refining cards took them 0.42 cores at full size. |
+| No concurrent refinement in gateways; reads keep to their tick | `30dc6b4b` | Gateways took 4.1 cores, from 5.1 on another day's host. |
+| [Generated codecs](generated-codecs.md) | `9d06b6dc` | See there. |
+
+Together: [11.5 to 13.0 cores](../docs/benchmark.md#figures). A commit's median went from 6 ms to 11, and its p99 in a calm second from about 12 to about 25.
+
+## Who may be made to wait
+
+A tick is nearly free for clients that come at their own pace, but divides the rate of those that wait for each answer.
+
+| how to tell them apart | why, or why not |
+| --- | --- |
+| By a session's time between requests | A pool reuses its latest connection at once, so every client looks hurried. |
+| By how many requests are under way | 64 clients in a loop look like 6,000 commits a second. It stays, for pauses of up to 1.5 ms. |
+| By whether requests still come late in a tick | Busy clients return spread out. Not built. |
+| **Try ticks, and keep them while the rate holds** | `Ticks`. In `TicksTest` waiting clients spend under 5% of their time in trials. That was not timed on a cluster. |
+
+## Wrong guesses
+
+- We let an answer from the mirror end a read loop's pause. The loop then found the next read, whose answer woke it again, so it never rested.
+- A stalled disk looks like a rate that ticks have cut. One run had them off nearly throughout, until a trial needed two steady windows first. Read medians of 2 to 5 ms show that they are still often off.
+- Ticks for the primary's whole loop would delay both rounds of each moment, so only its entries are spaced.
+- Handing each loop arrays of sockets, in place of mailboxes, was not built: mailboxes and feeds were about a twentieth of a gateway.
+
+## What was missed
+
+One run each at full size, of a build between `b6cac0e8` and `30dc6b4b`:
+
+- Offered 120,000 commits a second, it took 82,000 on 19 cores. No thread ran over half the time. The driver's 4,000 connections allow no more at 48 ms for each commit, and where that time goes was not traced.
+- `kill-all` took 14.5 s. At a quarter of the size, the compilers took 68 of the first 112 seconds of CPU. The stores' replay, and then 12,000 subscribers on cold gateways, are the longest stages. Nothing was changed for it.
+
+## The disk stalls
+
+In all three final runs, syncs stalled for 0.3 to 4.3 s, from about 43 s after the load began. There was no election. The release had no such stall in its measured time.
+Our guess is the workers' checkpoints. They are not synced, so the kernel writes them all out 30 s later, and the state that they report is twice the release's.
