@@ -9,7 +9,6 @@ import java.io.File;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The JVM options of nodes that share one machine. {@code journal/launcher.md} has the measurements behind them. */
 final class JvmOptions {
@@ -55,9 +54,7 @@ final class JvmOptions {
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        List<String> chosen = chosenByOperator(node, config);
-        boolean isSized = chosen.stream().anyMatch(option -> option.startsWith("-Xmx"));
-        options.addAll(collector(node.role(), heapMb, isSized, machine));
+        options.addAll(collector(node.role(), heapMb, machine));
         options.addAll(compiler(node.role(), config, machine));
         if (node.role() == Role.WORKER) {
             options.addAll(forWorker(whole.cores()
@@ -67,23 +64,23 @@ final class JvmOptions {
         }
         options.addAll(sharedClasses());
         List<String> theirs = new ArrayList<>();
-        options.addAll(chosen);
-        // A heap that the operator has sized is planned for whole.
-        if (!isSized) {
+        for (ClusterSetting<String> setting : List.of(
+                ClusterSetting.JAVA_OPTIONS,
+                ClusterSetting.javaOptionsOf(node.role().label()),
+                ClusterSetting.javaOptionsOf(node.name()))) {
+            Arrays.stream(config.get(setting).split("\\s+"))
+                    .filter(option -> !option.isEmpty())
+                    .forEach(theirs::add);
+        }
+        // A heap that the operator has sized is planned for whole, and may be smaller than ours would start.
+        if (theirs.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+            options.removeIf(option -> option.startsWith("-XX:NewSize="));
+            options.replaceAll(option -> option.startsWith("-Xms") ? "-Xms48m" : option);
+        } else {
             options.addFirst("-D" + Heap.PROPERTY + "=" + heapMb);
         }
         options.addAll(theirs);
         return options;
-    }
-
-    private static List<String> chosenByOperator(NodeSpec node, ClusterConfig config) {
-        return Stream.of(
-                        ClusterSetting.JAVA_OPTIONS,
-                        ClusterSetting.javaOptionsOf(node.role().label()),
-                        ClusterSetting.javaOptionsOf(node.name()))
-                .flatMap(setting -> Arrays.stream(config.get(setting).split("\\s+")))
-                .filter(option -> !option.isEmpty())
-                .toList();
     }
 
     /** A worker may stand by for good, or fill a run on every core and then stand by again. */
@@ -105,7 +102,7 @@ final class JvmOptions {
                         "-XX:ArchiveRelocationMode=0");
     }
 
-    private static List<String> collector(Role role, long heapMb, boolean isSized, Machine machine) {
+    private static List<String> collector(Role role, long heapMb, Machine machine) {
         boolean isSmall = heapMb < SMALL_HEAP_MB;
         // The serial collector is the cheapest. But it stops a node for up to a second once a few hundred megabytes
         // are live, and lets a small heap under load take twice its plan.
@@ -135,7 +132,7 @@ final class JvmOptions {
             // RocksMaps relies on this to free the files of dropped maps.
             options.add("-XX:MaxTenuringThreshold=2");
         }
-        if (role == Role.GATEWAY && machine.hasSpareCores() && !isSized) {
+        if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each
             // collection than whenever they have changed, and a smaller young generation would shorten no pause.
             options.addAll(List.of(
