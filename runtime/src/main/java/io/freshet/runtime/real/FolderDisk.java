@@ -186,6 +186,11 @@ final class FolderDisk implements Disk {
     }
 
     @Override
+    public void writeBackGently(String path) {
+        WriteBack.start(root.resolve(path));
+    }
+
+    @Override
     public ScratchFile openFile(String path) {
         Path saved = root.resolve(path);
         return query("open", saved, () -> new ChannelFile(Files.createLink(nextScratchFile(), saved)));

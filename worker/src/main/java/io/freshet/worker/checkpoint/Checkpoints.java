@@ -82,6 +82,10 @@ public final class Checkpoints {
             file.write(ByteBuffer.wrap(MANIFESTS.encode(manifest)));
         }
         add(manifest).forEach(this::discard);
+        disk.list(FOLDER).stream()
+                .map(name -> FOLDER + "/" + name)
+                .filter(path -> path.startsWith(prefix(id)))
+                .forEach(disk::writeBackGently);
     }
 
     /** Loads one slice of a checkpoint into a new dataflow, or throws. */
