@@ -16,27 +16,27 @@
   </licenses>
 
   <modules>
-    <module>core</module>
-    <module>testkit</module>
-    <module>expr</module>
-    <module>plan</module>
-    <module>sql</module>
-    <module>dataflow</module>
-    <module>runtime</module>
-    <module>sim</module>
-    <module>storage</module>
-    <module>consensus</module>
-    <module>source</module>
-    <module>store</module>
-    <module>controller</module>
-    <module>postgres</module>
-    <module>worker</module>
-    <module>mirror</module>
-    <module>gateway</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>checker</module>
-    <module>e2e</module>
+    <module>base/core</module>
+    <module>base/runtime</module>
+    <module>base/storage</module>
+    <module>base/consensus</module>
+    <module>query/expr</module>
+    <module>query/plan</module>
+    <module>query/sql</module>
+    <module>query/dataflow</module>
+    <module>connect/source</module>
+    <module>connect/postgres</module>
+    <module>views/controller</module>
+    <module>views/worker</module>
+    <module>views/store</module>
+    <module>views/mirror</module>
+    <module>serve/gateway</module>
+    <module>serve/cli</module>
+    <module>testing/sim</module>
+    <module>testing/testkit</module>
+    <module>testing/e2e</module>
+    <module>testing/checker</module>
+    <module>bench/driver</module>
   </modules>
 
   <properties>

@@ -24,7 +24,7 @@ over 100 ms had a busy host, but the one with 96 ms did not, and is unexplained.
 
 ## Through three failures
 
-`./freshet bench --json --check-every 20 --scenario three-failures`, in turns, on new seeds. Each commit ran its own driver. [The other scenarios](bug-time-limits-at-full-load.md) were not timed beside the release.
+`./freshet bench --json --check-every 20 --scenario three-failures`, in turns, on new seeds. Each commit ran its own driver. [The other scenarios](bugs/time-limits-at-full-load.md) were not timed beside the release.
 
 | | recovery, s | cores | seconds of vCPUs that waited for the host |
 | --- | --- | --- | --- |

@@ -49,7 +49,7 @@ run checked 600 views, 300 reads and 1,200 subscribers' sums, with no wrong answ
 
 ![Freshness against load](../docs/figures/freshness.svg)
 
-`bench/plot.py docs/figures/load.jsonl` draws it, with the median run above. Each row below is one run.
+`bench/driver/plot.py docs/figures/load.jsonl` draws it, with the median run above. Each row below is one run.
 
 | options | commits a second | freshness p50, p99, worst, ms | commit p99, ms | cores | steal |
 | --- | --- | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ generated code for a class, and its compilation, in every range of every worker.
 one loop with the JDK's class-file API. That covers most of Lumen's filters. It passed the same comparison with
 PostgreSQL. Projections and function calls stayed interpreted.
 
-Microseconds for each commit, from `dataflow/benchmark Lumen 0.1 1` on a shared 8-core virtual machine. The first three
+Microseconds for each commit, from `query/dataflow/benchmark Lumen 0.1 1` on a shared 8-core virtual machine. The first three
 pairs ran one after the other, and the last three side by side.
 
 | | 1 | 2 | 3 | 4 | 5 | 6 | mean |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Streaming was off, because [the server omits some Stream Aborts](bug-rolled-back-savepoint-shows-in-views.md). So a big transaction was spilled by the server, and sent, logged and applied only after its commit, while every view of the source waited:
+Streaming was off, because [the server omits some Stream Aborts](bugs/rolled-back-savepoint-shows-in-views.md). So a big transaction was spilled by the server, and sent, logged and applied only after its commit, while every view of the source waited:
 half a minute for an `UPDATE` of 3 million rows. A job of 300,000 savepoints was worse. The server spilled each to a file of its own in silence, Freshet ended the stream after 15 s, and the next began at the same place, for ever.
 
 ## Streaming, with proof

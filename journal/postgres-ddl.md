@@ -112,7 +112,7 @@ no other change has the table copied. `PostgresMigrationsTest` has that case.
 
 The test then gained steps for partitions that come and go. Seeds from 200,000, ten sources at once, ran on a machine at a load of 100.
 After 520 had passed, every view of four sources (rounds 10001, 10006, 10022 and 10023) timed out, in a run with 11 kills of capture nodes. No answer was wrong.
-Seeds 200,000 to 200,519 then passed in under a minute at half that load. [The stall's bug](bug-views-stall-after-another-table-is-dropped-or-copied.md) has been fixed.
+Seeds 200,000 to 200,519 then passed in under a minute at half that load. [The stall's bug](bugs/views-stall-after-another-table-is-dropped-or-copied.md) has been fixed.
 
 Since then 10,000 new sequences have passed on PostgreSQL 18 with no wrong answer and no stall, each on its first run: 115,869 views were equal, and 5,225 had rightly failed, through 579 outages.
 In 28 rounds of 20 sequences, the test waited for a minute after the first DDL (`-Dsequences.rest=20`). Seven sources ran at once, on a machine with other work, while other fixes landed:

@@ -3,7 +3,7 @@
 ## The problem
 
 Five bugs had one cause. The hold's functions ran as their installer, and its schema was given to the source's role so that `DROP SOURCE` could remove it. But a function finds the gate by name, which takes the use of the schema. Each fix
-([one](bug-hold-failed-commits-once-its-owner-changed.md), [another](bug-hold-keeps-a-former-owner-from-being-dropped.md)) chose between the two needs, and left three scripts failing:
+([one](bugs/hold-failed-commits-once-its-owner-changed.md), [another](bugs/hold-keeps-a-former-owner-from-being-dropped.md)) chose between the two needs, and left three scripts failing:
 `hold-has-no-effect-after-its-owner-changes`, `drop-source-leaves-a-hold-that-it-used-to-remove` and `hold-keeps-a-former-owner-before-postgres-18`.
 
 ## Options

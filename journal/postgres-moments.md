@@ -55,7 +55,7 @@ sampling once, using the flush position in round two (the first experiment's rul
 the timeline. All four are caught.
 
 `PostgresMomentsTest` does the same on three real clusters, with a writer that steps through them in turn. With a merely sampled cut
-(`checker/mutations/real-moments.patch`, and one try for each moment) both of its reading-twice cases failed within the writer's first
+(`testing/checker/mutations/real-moments.patch`, and one try for each moment) both of its reading-twice cases failed within the writer's first
 30 steps, on rows such as a = 11, b = 12, c = 11.
 
 ## Where the probe runs

@@ -52,9 +52,9 @@ The two cores were not its own, and the machine's load was 80. Its cause was not
 
 | | cause | mended by |
 | --- | --- | --- |
-| `MemoryTest` | Copying a row of 14 MB outlasted the election timeout | [Announcing huge commands](bug-huge-row-unseats-its-primary.md) |
-| `DemoTest`, `MemoryTest` | A request was given up after two leaders that had only been slow | [Counting only deaths](bug-request-is-blamed-for-leaders-that-live.md) |
-| `PausedGatewayTest` | Its clients hung up before the pause, and its ports were not held | [Waiting](bug-paused-gateway-test-loses-its-load.md), and [holding them](bug-test-jvms-shared-their-ports.md) |
+| `MemoryTest` | Copying a row of 14 MB outlasted the election timeout | [Announcing huge commands](bugs/huge-row-unseats-its-primary.md) |
+| `DemoTest`, `MemoryTest` | A request was given up after two leaders that had only been slow | [Counting only deaths](bugs/request-is-blamed-for-leaders-that-live.md) |
+| `PausedGatewayTest` | Its clients hung up before the pause, and its ports were not held | [Waiting](bugs/paused-gateway-test-loses-its-load.md), and [holding them](bugs/test-jvms-shared-their-ports.md) |
 
 Those fixes are older than this runner, and no flake showed again. All three passed in the run above. `DemoTest` and `PausedGatewayTest` also passed
 on two cores, and the latter without root. So few runs can't rule out a rare one. The first three causes needed a starved machine, so these

@@ -13,7 +13,7 @@ what to do about a source that is slow.
 ## Options
 
 **Sample once.** The simulation finds an unreal frontier in 3 of 40 seeds
-(`checker/mutations/real-moments.patch`).
+(`testing/checker/mutations/real-moments.patch`).
 
 **Hold on every attempt**, or **hold only after three attempts without one have failed** (commit 48efbed,
 `moments.free_attempts=3`). Lumen at scale 0.05, 2,000 commits a second, 30 s a run, alternately on one 8-core machine

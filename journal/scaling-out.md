@@ -6,7 +6,7 @@ A run had two ranges and one more for each 1.5 million rows, so 200 workers woul
 ranges exchanged in a full mesh, and all sent their output to range 0. Nothing moved work onto a worker that came back.
 
 The dataflow alone shows what a range costs. This is one thread's time for all of Lumen's groups at scale 0.3, with no
-network (`dataflow/benchmark Lumen 0.3 RANGES`; the second row with its step changed to 4,000 commits):
+network (`query/dataflow/benchmark Lumen 0.3 RANGES`; the second row with its step changed to 4,000 commits):
 
 | µs a commit | 1 range | 8 | 40 | 50 | 200 |
 | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Searching instead of scanning
 
 Several forms were right, but a change to one row visited a whole group or table. We found them by reading each operator's
-delta rule against the queries that dashboards use, and keep them as cases of `dataflow/benchmark Operator` and `ScaleTest`.
+delta rule against the queries that dashboards use, and keep them as cases of `query/dataflow/benchmark Operator` and `ScaleTest`.
 We did not time the old forms at 10 million rows: each step visited millions of rows by construction.
 
 | Form | It visited | Now |

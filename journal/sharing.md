@@ -7,7 +7,7 @@ copy of what it joins.
 
 ## What each kind is worth
 
-`dataflow/benchmark Lumen 0.1 1 WITHOUT`: one range, 1,000 commits to a step, on a shared 8-core virtual machine. Each row
+`query/dataflow/benchmark Lumen 0.1 1 WITHOUT`: one range, 1,000 commits to a step, on a shared 8-core virtual machine. Each row
 was run three times, side by side with the others, except the last, which was run once. Times there vary by a
 tenth or more between runs; state and operators hardly do.
 

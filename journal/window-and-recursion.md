@@ -1,7 +1,7 @@
 # Windows, recursion and moving bounds
 
 Each of these has an easy form that recomputes too much. Times are for a step with one updated row, from
-`dataflow/benchmark Operator`; `docs/internals/dataflow.md` has the table.
+`query/dataflow/benchmark Operator`; `docs/internals/dataflow.md` has the table.
 
 ## Window functions
 

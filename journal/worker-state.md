@@ -19,7 +19,7 @@ which took 49 in a hash table. The state was not big, only loosely packed.
 
 ## RocksDB against those files, on Lumen
 
-`dataflow/benchmark Lumen SCALE 1` with `ROOM_MB`: all six groups on one thread, in CPU time, with the background's after a plus. Three runs of each,
+`query/dataflow/benchmark Lumen SCALE 1` with `ROOM_MB`: all six groups on one thread, in CPU time, with the background's after a plus. Three runs of each,
 side by side on 32 cores at a load of 25 to 50. RocksDB's side is c80e6af with the same room, a block cache of at most 64 MB, and 100 steps where ours has 600. Its background was not timed.
 
 | scale, and room of a range | store | fill, s | a commit, µs | heap, MB |

@@ -6,7 +6,7 @@ builds=${tools:?}/builds
 
 source_hash() (
   cd "${root:?}" &&
-    { cat "$JAVA_HOME/release" && find pom.xml ./*/pom.xml ./*/src/main lumen chorus scripts/*.sh -type f -print0 |
+    { cat "$JAVA_HOME/release" && find pom.xml ./*/*/pom.xml ./*/*/src/main bench/{lumen,chorus} scripts/*.sh -type f -print0 |
       LC_ALL=C sort -z | xargs -0 sha1sum; } | sha1sum | cut -c1-12
 )
 
@@ -23,7 +23,7 @@ build() {
   echo "Building Freshet" >&2
   remove_unused_builds
   rm -rf "$lib"
-  mvn --batch-mode --threads 1C --file "$root/pom.xml" --projects cli --also-make -Dmaven.test.skip \
+  mvn --batch-mode --threads 1C --file "$root/pom.xml" --projects serve/cli --also-make -Dmaven.test.skip \
     -Dfreshet.lib="$lib" package >"$tools/build.log" 2>&1 ||
     fail "the build failed (see $tools/build.log): $(grep -m1 'ERROR.*[a-z]' "$tools/build.log" | cut -c1-300)"
   touch "$lib/complete"

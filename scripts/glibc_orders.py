@@ -15,7 +15,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-OUT = Path("expr/src/main/resources/io/freshet/expr/locale")
+OUT = Path("query/expr/src/main/resources/io/freshet/expr/locale")
 LOCALES = """
     en_US en_GB en_AU en_IE en_IN en_NZ en_SG en_ZA de_DE de_AT de_CH fr_FR fr_BE fr_CH it_IT nl_NL nl_BE pt_BR pt_PT id_ID
     es_ES es_MX es_AR es_CL es_CO sv_SE fi_FI da_DK nb_NO pl_PL cs_CZ tr_TR ru_RU uk_UA ja_JP ko_KR

@@ -2,7 +2,7 @@
 
 Promise: P87, a command exits non-zero with one clear line.
 Expected: a line that says that the folder can't be made. Got: "freshet: FileAlreadyExistsException: D/url" (Backup.take, ClusterFolder.create).
-Seen once, in checker/probes/commands.py, whose other bad commands each gave a clear line.
+Seen once, in testing/checker/probes/commands.py, whose other bad commands each gave a clear line.
 """
 
 from harness import Cluster, verdict

@@ -4,7 +4,7 @@ Promise: P32 and the checker's RESUMABLE.
 Steps: with release 0.1.0, make a view and note its frontier. Stop the cluster, start it with this build, write a row, and subscribe AFTER that frontier.
 Expected: the one change.
 Got: 72000, "it was published under two definitions of the view". The upgrade renews each view as a replacement, whose tombstone covers the last
-frontier before the switch (mirror/delivery/Subscriber.java:275). `checker/run --from-release OLD upgrade` then fails RESUMABLE if a subscriber moves at that frontier.
+frontier before the switch (mirror/delivery/Subscriber.java:275). `testing/checker/run --from-release OLD upgrade` then fails RESUMABLE if a subscriber moves at that frontier.
 With CONTROL=1, this build makes the cluster too.
 
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.1.0. Without it, one is made.

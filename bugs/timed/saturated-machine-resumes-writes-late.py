@@ -10,7 +10,7 @@ import subprocess
 from harness import SCRATCH, verdict
 
 FAULTS = [f"{blow}:source-leader" for blow in ("kill", "pause", "isolate")]
-words = ["taskset", "-c", "0-7", "checker/run", "--no-history", "--dir", str(SCRATCH / "run"), *FAULTS]
+words = ["taskset", "-c", "0-7", "testing/checker/run", "--no-history", "--dir", str(SCRATCH / "run"), *FAULTS]
 lines = subprocess.run(words, check=False, stdout=subprocess.PIPE, text=True).stdout.splitlines()
 results = [line for line in lines if " RESULT " in line]
 print(*results, lines[-1], sep="\n")

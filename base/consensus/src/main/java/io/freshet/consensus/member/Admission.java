@@ -1,0 +1,193 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.consensus.raft.RaftEngine;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Calls;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything that a member waits for before it takes part: the agreement on a history, and then the rejoin rule. */
+final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final long SILENCE_NANOS = 1_000_000_000;
+
+    private static final long FAREWELL_NANOS = RaftEngine.BEAT.multipliedBy(4).toNanos();
+
+    private final Env env;
+    private final OwnFolder folder;
+    private final Peers peers;
+    private final Rejoin rejoin;
+    private final HistoryAgreement kinship;
+    private final Runnable onIdentified;
+
+    /** The other members whose folders may be old copies, by their own word. */
+    private final Set<String> restarted = new HashSet<>();
+
+    /** Those of the others that came with an empty folder. */
+    private final Set<String> emptied = new HashSet<>();
+
+    private final List<GoOnWithout> orders = new ArrayList<>();
+    private boolean identified;
+    private long restartedEchoNanos;
+    private @Nullable Long outvotedNanos;
+
+    /** {@code onIdentified} is called once, when the folder may be read. */
+    Admission(Env env, OwnFolder folder, Peers peers, Rejoin rejoin, Runnable onIdentified) {
+        this.env = env;
+        this.restartedEchoNanos = env.nanoTime();
+        this.folder = folder;
+        this.peers = peers;
+        this.rejoin = rejoin;
+        this.kinship = new HistoryAgreement(peers.names(), env.self().role() == Role.STORE);
+        this.onIdentified = onIdentified;
+    }
+
+    /** Notes what a message says of its sender, and returns whether the member may hear it. */
+    boolean screen(String member, PeerMessage message) {
+        if (message instanceof PeerMessage.Hello hello) {
+            folder.seats().claim(member, hello.seats().get(member));
+        }
+        if (folder.seats().isReplaced(member)) {
+            return false;
+        }
+        if (message instanceof PeerMessage.Hello hello) {
+            kinship.heard(member, hello);
+            if (hello.empty()) {
+                emptied.add(member);
+            }
+            if (hello.restarted()) {
+                restarted.add(member);
+            } else {
+                restarted.remove(member);
+                emptied.remove(member);
+            }
+            return false;
+        }
+        if (message instanceof PeerMessage.Who) {
+            peers.send(member, folder.hello());
+        }
+        return kinship.isKin(member, folder.origin());
+    }
+
+    /** Asks again, for as long as the answers matter. */
+    void ask() {
+        if (!identified) {
+            peers.names().forEach(member -> peers.ask(member, new PeerMessage.Who()));
+            review();
+        }
+    }
+
+    /** Acts on what has been heard. The folder's ballot must have been read. */
+    void review() {
+        HistoryAgreement.Verdict verdict = kinship.judge(folder.hello());
+        if (!identified && verdict instanceof HistoryAgreement.Verdict.Outvoted && !hasTakenLeave()) {
+            return;
+        }
+        folder.obey(verdict, identified, () -> {
+            peers.greet();
+            review();
+        });
+        learnSeats();
+        if (!identified && !folder.isBeingEmptied() && kinship.isSettled(folder.origin())) {
+            identified = true;
+            onIdentified.run();
+        }
+    }
+
+    /** A stranger that stopped before its own links were up would leave the others with no reason for its absence. */
+    private boolean hasTakenLeave() {
+        if (outvotedNanos == null) {
+            outvotedNanos = env.nanoTime();
+        }
+        return env.nanoTime() - outvotedNanos >= FAREWELL_NANOS;
+    }
+
+    /** What a voter has reported counts for nothing once it is known to have been replaced. */
+    private void learnSeats() {
+        boolean isNews = false;
+        for (PeerMessage.Hello hello : kinship.kin(folder.origin())) {
+            for (String member : peers.names()) {
+                Seats.Seat seat = hello.seats().get(member);
+                isNews |= seat != null && folder.seats().learn(member, seat);
+            }
+        }
+        if (isNews) {
+            peers.names().stream().filter(folder.seats()::isReplaced).forEach(rejoin::forget);
+            peers.greet();
+        }
+    }
+
+    /** Obeys an operator and answers with the status, or says why not. */
+    void goOnWithout(GoOnWithout order, NodeStatus status, Calls.Responder<NodeStatus> responder) {
+        String self = env.self().name();
+        if (!peers.names().contains(order.lost())) {
+            responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
+
+        } else if (risksLoss(order)) {
+            responder.refuse(self + " has an empty or damaged folder and has not caught up, so " + order.lost()
+                    + " may have the only copy of some commits");
+        } else {
+            LOG.warn("Going on without {}, on an operator's order", order.lost());
+            kinship.excuse(order.lost());
+            orders.add(order);
+            responder.accept(status);
+        }
+    }
+
+    /** Goes on with the rejoin rule. Only the recovery shows whether the folder is whole, so an earlier order is judged again. */
+    void rejoin() {
+        orders.stream().filter(order -> !risksLoss(order)).forEach(order -> rejoin.excuse(order.lost()));
+        orders.clear();
+        rejoin.ask();
+    }
+
+    private boolean risksLoss(GoOnWithout order) {
+        return folder.isIncomplete() && !order.acceptLoss();
+    }
+
+    void onGroupAtWork() {
+        if (folder.isRestarted() && rejoin.isCaughtUp()) {
+            folder.noteAtWork();
+            peers.greet();
+        }
+    }
+
+    ReplicatedGroup.Memory memory() {
+        int members = peers.names().size() + 1;
+        if (2 * emptied.size() > members) {
+            return ReplicatedGroup.Memory.LOST;
+        }
+        int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
+        if (2 * unproven > members) {
+            return ReplicatedGroup.Memory.UNPROVEN;
+        }
+        return folder.isRestarted() || (unproven > 0 && env.nanoTime() - restartedEchoNanos < SILENCE_NANOS)
+                ? ReplicatedGroup.Memory.UNBROKEN
+                : ReplicatedGroup.Memory.SETTLED;
+    }
+
+    void onEcho(String follower) {
+        if (restarted.contains(follower)) {
+            restartedEchoNanos = env.nanoTime();
+        }
+    }
+
+    String waitingFor() {
+        return (identified ? rejoin.awaited() : kinship.awaited())
+                .stream()
+                        .map(member -> kinship.isStranger(member, folder.origin()) || rejoin.hasDiverged(member)
+                                ? member + ", whose folder holds another history"
+                                : folder.seats().isReplaced(member) ? member + ", which has moved" : member)
+                        .collect(Collectors.joining(" and ", "waiting to hear from ", ""));
+    }
+}

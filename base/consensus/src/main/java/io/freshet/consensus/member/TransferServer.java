@@ -1,0 +1,87 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.FilePart;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.consensus.storage.RaftLog;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Calls.Responder;
+import java.util.List;
+
+/**
+ * Serves {@link Transfer}. It gives only what is committed, so it need not be the leader. If it finds its own files
+ * damaged, it writes a new checkpoint from memory, which serves the peer's next try and mends the disk. Memory has no
+ * copy of a map on disk, so if one of those is damaged the node stops, and starts again by fetching from the others.
+ */
+record TransferServer(RaftLog ledger, CheckpointLog checkpoints, Checkpointer checkpointer)
+        implements Calls.Handler<Transfer.Request, Transfer.Reply> {
+    private static final int PAGE_BYTES = 2 << 20;
+
+    @Override
+    public void handle(Transfer.Request request, Responder<Transfer.Reply> responder) {
+        checkpointer.holdForPeer();
+        switch (request) {
+            case Transfer.EntriesAfter entries -> sendEntries(entries.index(), responder);
+            case Transfer.PiecesFrom pieces -> sendPieces(pieces.checkpoint(), pieces.piece(), responder);
+            case Transfer.FileOf file -> sendFile(file.checkpoint(), file.part(), responder);
+            case Transfer.Damaged damaged -> verify(damaged.checkpoint(), responder);
+        }
+    }
+
+    private void sendEntries(long afterIndex, Responder<Transfer.Reply> responder) {
+        long committed = ledger.committed().index();
+        if (afterIndex >= committed) {
+            responder.accept(new Transfer.Entries(List.of(), committed));
+            return;
+        }
+        ledger.read(afterIndex, PAGE_BYTES, page -> {
+            Manifest checkpoint = checkpoints.latest();
+            if (page != null) {
+                List<LogEntry> entries = page.stream()
+                        .map(RaftLog.Stored::entry)
+                        .filter(entry -> entry.index() <= committed)
+                        .toList();
+                responder.accept(new Transfer.Entries(entries, committed));
+            } else if (checkpoint != null && checkpoint.position().index() > afterIndex) {
+                responder.accept(new Transfer.UseCheckpoint(checkpoint));
+            } else {
+                checkpointer.request();
+                responder.refuse("its log is damaged");
+            }
+        });
+    }
+
+    private void sendPieces(Manifest checkpoint, long first, Responder<Transfer.Reply> responder) {
+        checkpoints.read(checkpoint, first, pieces -> {
+            if (pieces != null) {
+                responder.accept(new Transfer.Pieces(checkpoint, first, pieces));
+            } else if (checkpoint.equals(checkpoints.latest())) {
+                checkpointer.request();
+                responder.refuse("its checkpoint is damaged");
+            } else {
+                responder.refuse("it has replaced the checkpoint");
+            }
+        });
+    }
+
+    private void sendFile(Manifest checkpoint, FilePart part, Responder<Transfer.Reply> responder) {
+        checkpoints.read(checkpoint, part, bytes -> {
+            if (bytes == null) {
+                verify(checkpoint, responder);
+            } else {
+                responder.accept(new Transfer.FileBytes(bytes));
+            }
+        });
+    }
+
+    private void verify(Manifest checkpoint, Responder<Transfer.Reply> responder) {
+        checkpoints.verifyMaps(checkpoint, sound -> {
+            if (!sound && checkpoint.equals(checkpoints.latest())) {
+                throw new DiskException("the disk has spoiled the files of a checkpoint", null);
+            }
+            responder.refuse(sound ? "its checkpoint was damaged on the way" : "it has replaced the checkpoint");
+        });
+    }
+}

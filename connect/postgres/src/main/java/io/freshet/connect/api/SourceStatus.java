@@ -1,0 +1,69 @@
+package io.freshet.connect.api;
+
+import io.freshet.core.codec.Tag;
+import io.freshet.plan.PostgresSourceDef;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a source's leader knows of its servers.
+ *
+ * @param trouble why it is not {@link State#STREAMING}, as a clause that can follow "where"; parts of it may be {@link Confidential}
+ * @param primary null while no listed server is known to be the primary
+ * @param decoding the server that is read, if any
+ * @param replayed how far that server has come
+ * @param slotBytes the most log that any server keeps for the source's slot
+ * @param snapshotRows how many rows the snapshot in progress has copied
+ * @param leftOut the published tables and columns that can't be followed, and why
+ */
+public record SourceStatus(
+        State state,
+        @Nullable String trouble,
+        @Nullable Primary primary,
+        @Nullable String decoding,
+        long replayed,
+        long slotBytes,
+        long snapshotRows,
+        int snapshotPercent,
+        List<String> leftOut) {
+    public static final SourceStatus STARTING =
+            new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
+
+    /** The part of it that a connector knows. */
+    public record Servers(
+            @Nullable Primary primary,
+            @Nullable String decoding,
+            long replayed,
+            long slotBytes,
+            List<String> leftOut) {}
+
+    /** Whether it is taking a snapshot, or copying tables beside the stream. */
+    public boolean isCopying() {
+        return state == State.SNAPSHOTTING || snapshotRows > 0;
+    }
+
+    public enum State {
+        @Tag(1)
+        WAITING,
+        @Tag(2)
+        SNAPSHOTTING,
+        @Tag(3)
+        STREAMING,
+        /** It will not go on until an operator acts. */
+        @Tag(4)
+        STOPPED;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * The server that takes the commits.
+     *
+     * @param position how far it had flushed its log when it last answered
+     */
+    public record Primary(
+            PostgresSourceDef.Server server, Timeline timeline, long position, boolean hasHold, boolean answers) {}
+}

@@ -1,0 +1,214 @@
+package io.freshet.connect.capture.follow;
+
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Stall;
+import io.freshet.connect.api.Standing;
+import io.freshet.connect.capture.log.Command;
+import io.freshet.connect.capture.log.Feeder;
+import io.freshet.connect.capture.log.Intake;
+import io.freshet.connect.capture.log.Revision;
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds a source's log from its upstream for one leadership, trying again whatever goes wrong. */
+public final class SourceFollower implements Feeder {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceFollower.class);
+    private static final Duration REPORT_PERIOD = Duration.ofMillis(100);
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(10);
+    private static final Duration FIRST_RETRY = Duration.ofMillis(25);
+    private static final Duration RETRY = Duration.ofMillis(200);
+    private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
+    private static final String DISKS_FULL =
+            "the capture nodes' disks are nearly full. Free some space on their machines, and it goes on by itself";
+
+    private final Env env;
+    private final PostgresSourceDef source;
+    private final Intake intake;
+    private final CatalogSync catalog;
+    private final Supplier<@Nullable String> shortage;
+    private final Connector.Link link;
+    private final SourceMeters meters;
+    private final Timer reporter;
+    private final Relapses relapses;
+    private volatile Standing standing;
+    private Progress progress = Progress.STARTING;
+    private Duration pause = FIRST_RETRY;
+    private Try current;
+    private boolean checkedAge;
+
+    /**
+     * Starts.
+     *
+     * @param shortage says why the node has no room for more rows, or gives null
+     */
+    public SourceFollower(
+            Env env,
+            PostgresSourceDef source,
+            Intake intake,
+            Connector connector,
+            ControllerClient controller,
+            FrozenViews stores,
+            Supplier<@Nullable String> shortage) {
+        this.env = env;
+        this.source = source;
+        this.intake = intake;
+        this.catalog = new CatalogSync(env, source, controller, stores);
+        this.shortage = shortage;
+        this.standing = intake.standing();
+        this.relapses = new Relapses(env);
+        this.link = connector.link(env, source, new Host());
+        this.meters = new SourceMeters(env.metrics(), source.name());
+        this.reporter = env.every(REPORT_PERIOD, this::report);
+        this.current = newTry();
+        begin();
+    }
+
+    @Override
+    public void want(long ticket, long position) {
+        link.probe(ticket, position);
+    }
+
+    @Override
+    public void stop() {
+        current.close();
+        reporter.cancel();
+        meters.close();
+        link.close();
+    }
+
+    private Try newTry() {
+        return new Try(env, source, intake, catalog, new Try.Owner() {
+            @Override
+            public void onApplied() {
+                standing = intake.standing();
+            }
+
+            @Override
+            public @Nullable String shortage() {
+                return intake.hasDiskRoom() ? shortage.get() : DISKS_FULL;
+            }
+
+            @Override
+            public void show(Progress latest) {
+                if (latest.state() != SourceStatus.State.STREAMING || !relapses.isOnProbation(standing.head())) {
+                    progress = latest;
+                }
+            }
+
+            @Override
+            public void beforeVerdicts() {
+                report();
+            }
+
+            @Override
+            public void onEnded(Stall stall) {
+                recover(stall);
+            }
+        });
+    }
+
+    private void begin() {
+        current.append(new Command.Discard());
+        current.whenApplied(() -> {
+            Origin origin = standing.origin();
+            if (checkedAge || origin == null) {
+                connect();
+                return;
+            }
+            // Old folders may come with a stream that can continue them, and would then catch up with the evidence.
+            current.await(catalog.confirm(), _ -> {
+                if (catalog.isAheadOf(standing, link)) {
+                    current.append(new Command.Invalidate(CatalogSync.FORGOTTEN));
+                }
+                connect();
+            });
+        });
+    }
+
+    private void connect() {
+        checkedAge = true;
+        relapses.onTry(standing.head());
+        if (relapses.isUnreadable() && standing.origin() != null && standing.invalid() == null) {
+            current.append(new Command.Invalidate("the server can't decode what it keeps for the source"));
+        }
+        current.whenApplied(() -> new Opening(current, link));
+    }
+
+    private void recover(Stall stall) {
+        current = newTry();
+        if (stall.kind() == Stall.Kind.INVALID) {
+            current.append(new Command.Invalidate(stall.reason()));
+        } else if (stall.kind() == Stall.Kind.STOPPED_FOR_GOOD && hasShownNothing()) {
+            current.append(new Command.Abandon());
+        } else if (stall.kind() != Stall.Kind.MOVING_ON) {
+            current.append(
+                    stall.kind() == Stall.Kind.STOPPED_FOR_GOOD
+                            ? new Command.Stop(stall.reason())
+                            : new Command.Discard());
+            current.whenApplied(() -> rest(stall));
+            return;
+        }
+        LOG.info("Looking at source {} afresh, because {}", source.name(), Confidential.shown(stall.reason()));
+        current.after(BETWEEN_TRIES, this::begin);
+    }
+
+    private boolean hasShownNothing() {
+        return standing.origin() != null
+                && (intake.snapshot() == Revision.Snapshot.FIRST || intake.snapshot() == Revision.Snapshot.ASKED);
+    }
+
+    private void rest(Stall stall) {
+        relapses.onFailure(stall.kind());
+        boolean relapsed = relapses.isOnProbation(standing.head());
+        pause = progress.state() == SourceStatus.State.STREAMING && !relapsed ? FIRST_RETRY : pause;
+        if (!stall.reason().equals(progress.activity())) {
+            LOG.warn("Source {} can't go on: {}", source.name(), Confidential.shown(stall.reason()));
+        }
+        progress = Progress.stalled(stall);
+        current.after(pause, this::begin);
+        pause = Collections.min(
+                List.of(pause.multipliedBy(2), stall.needsOperator() || relapsed ? LONGEST_RETRY : RETRY));
+    }
+
+    private void report() {
+        SourceStatus status = progress.toStatus(link.servers(), catalog.failures());
+        meters.show(status, standing.head());
+        intake.report(status);
+    }
+
+    private final class Host implements Connector.Host {
+        @Override
+        public Standing log() {
+            return standing;
+        }
+
+        @Override
+        public Catalog catalog() {
+            return catalog.latest();
+        }
+
+        @Override
+        public CompletableFuture<Catalog> confirmSource() {
+            return catalog.confirm();
+        }
+
+        @Override
+        public void whenLeadConfirmed(Runnable task) {
+            env.execute(() -> current.guarded(() -> intake.whenConfirmed(task)).run());
+        }
+    }
+}

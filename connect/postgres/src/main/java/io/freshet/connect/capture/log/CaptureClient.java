@@ -1,0 +1,113 @@
+package io.freshet.connect.capture.log;
+
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.Check;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.source.SourceProbe;
+import io.freshet.source.SourceProbe.Verdict;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the leader of a PostgreSQL source's log. It belongs to one loop, and follows the leader by itself. */
+public final class CaptureClient {
+    private record Question(Consumer<Optional<SourceProbe.Summary>> callback, Timer deadline) {}
+
+    private final Env env;
+    private final Runnable onStatus;
+    private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
+    private final Map<Long, Consumer<Verdict>> judging = new LinkedHashMap<>();
+    private final Map<Long, Question> questions = new LinkedHashMap<>();
+    private @Nullable SourceStatus status;
+    private long nextId;
+
+    public CaptureClient(Env env, PostgresSourceDef source) {
+        this(env, source, () -> {});
+    }
+
+    public CaptureClient(Env env, PostgresSourceDef source, Runnable onStatus) {
+        this.env = env;
+        this.onStatus = onStatus;
+        this.link = CaptureProtocol.connect(env, source, new Session());
+    }
+
+    /** What the leader last said, or null if none answers. */
+    public @Nullable SourceStatus status() {
+        return link.isResponsive() ? status : null;
+    }
+
+    /** Asks for a verdict, which comes exactly once: when the log has come that far, or the leader is lost. */
+    public void judge(
+            Timeline timeline,
+            long first,
+            long othersFirst,
+            Visibility visibility,
+            long second,
+            Consumer<Verdict> callback) {
+        long id = nextId++;
+        if (link.send(new CaptureProtocol.Readings(id, timeline, first, othersFirst, visibility, second))) {
+            judging.put(id, callback);
+        } else {
+            env.execute(() -> callback.accept(new Verdict.Moved()));
+        }
+    }
+
+    /** As {@link SourceProbe#summarize}, but the head is the log's, which trails the primary's. */
+    public void summarize(Duration timeout, Consumer<Optional<SourceProbe.Summary>> callback) {
+        long id = nextId++;
+        questions.put(id, new Question(callback, env.schedule(timeout, () -> answer(id, Optional.empty()))));
+        link.send(new CaptureProtocol.Summarize(id));
+    }
+
+    public void close() {
+        link.close();
+        judging.clear();
+        List.copyOf(questions.keySet()).forEach(id -> answer(id, Optional.empty()));
+    }
+
+    private void answer(long id, Optional<SourceProbe.Summary> summary) {
+        Question question = questions.remove(id);
+        if (question != null) {
+            question.deadline().cancel();
+            question.callback().accept(summary);
+        }
+    }
+
+    private final class Session implements LeaderLink.Listener<CaptureProtocol.Reply> {
+        @Override
+        public void onConnected(String leader) {
+            questions.keySet().forEach(id -> link.send(new CaptureProtocol.Summarize(id)));
+        }
+
+        @Override
+        public void onMessage(CaptureProtocol.Reply reply) {
+            switch (reply) {
+                case CaptureProtocol.Reported reported -> {
+                    status = reported.status();
+                    onStatus.run();
+                }
+                case CaptureProtocol.Summarized summarized ->
+                    answer(summarized.id(), Optional.of(summarized.summary()));
+                case CaptureProtocol.Judged judged ->
+                    Check.notNull(judging.remove(judged.id()), "the question").accept(judged.verdict());
+            }
+        }
+
+        @Override
+        public void onDisconnected() {
+            status = null;
+            List<Consumer<Verdict>> cutShort = List.copyOf(judging.values());
+            judging.clear();
+            cutShort.forEach(callback -> callback.accept(new Verdict.Moved()));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.freshet.connect.capture.log;
+
+import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.Timeline;
+import io.freshet.connect.api.Visibility;
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.codec.Tag;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.ForwardingEnv;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Protocol;
+import io.freshet.source.SourceProbe;
+import java.util.HexFormat;
+
+/** Between a controller or gateway and the leader of a PostgreSQL source's log. */
+public final class CaptureProtocol {
+    private static final Protocol<Request, Reply> PROTOCOL = Protocol.of("capture", 1, Request.class, Reply.class);
+
+    private CaptureProtocol() {}
+
+    /** The protocol as the source's voters serve it. */
+    static Protocol<Request, Reply> served() {
+        return PROTOCOL;
+    }
+
+    /** Keeps a session with the source's leader. */
+    static LeaderLink<Request, Reply> connect(Env env, PostgresSourceDef source, LeaderLink.Listener<Reply> listener) {
+        return new LeaderLink<>(
+                ForwardingEnv.withInstances(env, _ -> instanceOf(source)),
+                env.config().names(Role.CAPTURE),
+                PROTOCOL,
+                listener);
+    }
+
+    /** What tells this source's protocols, and its files, from those of the others on the same nodes. */
+    public static String instanceOf(PostgresSourceDef source) {
+        return HexFormat.of().toHexDigits(source.id());
+    }
+
+    public sealed interface Request {}
+
+    /**
+     * Asks for a verdict on an attempt. The primary has flushed its log as far as both readings.
+     *
+     * @param first the end of the primary's log in round one
+     * @param othersFirst the furthest such reading of any other source of the same database, or 0
+     * @param visibility what had ended in round two
+     * @param second the end of its log after that
+     */
+    @Tag(1)
+    public record Readings(long id, Timeline timeline, long first, long othersFirst, Visibility visibility, long second)
+            implements Request {}
+
+    @Tag(2)
+    record Summarize(long id) implements Request {}
+
+    public sealed interface Reply {}
+
+    @Tag(1)
+    record Judged(long id, SourceProbe.Verdict verdict) implements Reply {}
+
+    @Tag(2)
+    record Summarized(long id, SourceProbe.Summary summary) implements Reply {}
+
+    /** Sent first in each session, and whenever it changes. */
+    @Tag(3)
+    record Reported(SourceStatus status) implements Reply {}
+}

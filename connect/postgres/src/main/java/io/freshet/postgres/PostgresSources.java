@@ -1,0 +1,266 @@
+package io.freshet.postgres;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.feed.Schema;
+import io.freshet.postgres.feed.UsedNames;
+import io.freshet.postgres.server.DefaultZone;
+import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Prerequisites;
+import io.freshet.postgres.server.Publication;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Urls;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Role;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
+public final class PostgresSources {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** What the catalog is to do, and what the user is to be told. */
+    public record Outcome(List<CatalogChange> changes, List<String> notices) {}
+
+    private interface Work {
+        void run(Session session) throws SQLException, InterruptedException;
+    }
+
+    private final ClusterConfig config;
+
+    public PostgresSources(ClusterConfig config) {
+        this.config = config;
+    }
+
+    /** Checks the servers, and describes the publication's tables. It changes nothing on them. */
+    public Outcome create(long id, String name, String primary, List<String> standbys, String publication) {
+        if (config.names(Role.CAPTURE).isEmpty()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a PostgreSQL source needs three nodes with the role \"capture\", and this cluster has none");
+        }
+        PostgresSourceDef asked = new PostgresSourceDef(id, name, servers(primary, standbys), publication, 0, 0);
+        try (Sessions sessions = new Sessions(config)) {
+            Prerequisites.Passed passed = Prerequisites.check(sessions, asked, true);
+            PostgresSourceDef source =
+                    new PostgresSourceDef(id, name, asked.servers(), publication, passed.position(), 0);
+            List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.CreateSource(source)));
+            List<String> notices = new ArrayList<>(passed.notices());
+            for (Followed each : Schema.first(source, passed.publication().layout())) {
+                changes.add(new CatalogChange.CreateTable(each.table()));
+                if (!each.table().name().equals(each.published().name())) {
+                    notices.add("table " + each.published() + " appears as "
+                            + each.table().qualifiedName());
+                }
+            }
+            return new Outcome(changes, notices);
+        }
+    }
+
+    /** Checks other servers for the source. */
+    public Outcome move(PostgresSourceDef source, String primary, List<String> standbys) {
+        PostgresSourceDef moved = source.on(servers(primary, standbys));
+        try (Sessions sessions = new Sessions(config)) {
+            return new Outcome(
+                    List.of(new CatalogChange.AlterSource(moved)),
+                    Prerequisites.check(sessions, moved, false).notices());
+        }
+    }
+
+    /** Drops the slots on the servers that the source has left, and says which could not be dropped. */
+    public List<String> leave(PostgresSourceDef before, PostgresSourceDef after) {
+        List<String> kept =
+                after.servers().stream().map(PostgresSourceDef.Server::toString).toList();
+        List<PostgresSourceDef.Server> gone = new ArrayList<>(before.servers());
+        gone.removeIf(server -> kept.contains(server.toString()));
+        if (!gone.isEmpty()) {
+            // A server may have stayed under another address.
+            List<Long> runs = after.servers().stream()
+                    .flatMap(server -> runOf(server).stream())
+                    .toList();
+            gone.removeIf(server -> runOf(server).filter(runs::contains).isPresent());
+        }
+        return clean(before, gone, false);
+    }
+
+    /** Drops a dropped source's slots and its hold, and says what could not be. */
+    public List<String> remove(PostgresSourceDef source) {
+        return clean(source, source.servers(), true);
+    }
+
+    /**
+     * Installs or removes the hold on the primary.
+     *
+     * @param owner the URL of a role that may make triggers, for this once; null for the source's own
+     */
+    public void setHold(PostgresSourceDef source, @Nullable String owner, boolean installed) {
+        PostgresSourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
+        Hold hold = Hold.of(source, config);
+        try {
+            on(server, TIMEOUT, session -> {
+                if (installed) {
+                    hold.install(
+                            session,
+                            Publication.describe(session, source.publication()).layout());
+                } else {
+                    hold.remove(session);
+                }
+            });
+        } catch (SQLException e) {
+            boolean denied = SqlState.INSUFFICIENT_PRIVILEGE.code().equals(e.getSQLState());
+            throw new SqlException(new SqlError(
+                    denied ? SqlState.INSUFFICIENT_PRIVILEGE : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "could not " + (installed ? "install" : "remove") + " the hold on " + server + ": "
+                            + Sessions.describe(e),
+                    denied
+                            ? "It needs CREATE on the database and TRIGGER on the tables. Grant those, or add USING and the URL of a role that has them."
+                            : null));
+        }
+    }
+
+    /** Loads the driver by asking a server something, which would otherwise take a second out of this node's first takeover. */
+    public void rehearse(PostgresSourceDef source) {
+        try {
+            on(
+                    source.servers().getLast(),
+                    REMOVAL_TIMEOUT,
+                    session -> Publication.describe(session, source.publication()));
+        } catch (SQLException e) {
+            // Whoever comes to need the server will say so.
+        }
+    }
+
+    /**
+     * What the names mean on the primary now. If several servers say that they are one, all must agree.
+     *
+     * @param servers those that may be the primary
+     */
+    public UsedNames.Verdict check(UsedNames names, List<PostgresSourceDef.Server> servers) {
+        List<UsedNames.Verdict> verdicts = new ArrayList<>();
+        for (PostgresSourceDef.Server server : servers) {
+            try (Sessions sessions = new Sessions(config)) {
+                Session session = sessions.open(server, REMOVAL_TIMEOUT);
+                if (isPrimary(session)) {
+                    verdicts.add(names.on(
+                            Publication.describe(session, names.source().publication())
+                                    .layout()));
+                }
+            } catch (SQLException e) {
+                // Another may be the primary by now.
+            }
+        }
+        return verdicts.stream().distinct().count() == 1 ? verdicts.getFirst() : new UsedNames.Verdict.Unknown();
+    }
+
+    /** The time zone of the database's clients that choose none, if a server answers. */
+    public Optional<String> defaultZone(PostgresSourceDef source) {
+        for (PostgresSourceDef.Server server : source.servers()) {
+            try {
+                return Optional.of(DefaultZone.of(server, config));
+            } catch (SQLException e) {
+                // The next may answer.
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isPrimary(Session session) throws SQLException {
+        return session.one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1));
+    }
+
+    /** When the server was started, if it answers. */
+    private Optional<Long> runOf(PostgresSourceDef.Server server) {
+        try (Sessions sessions = new Sessions(config)) {
+            return Optional.of(sessions.open(server, REMOVAL_TIMEOUT).startedAt());
+        } catch (SQLException e) {
+            return Optional.empty();
+        }
+    }
+
+    private PostgresSourceDef.Server primaryOf(PostgresSourceDef source) {
+        List<String> silences = new ArrayList<>();
+        for (PostgresSourceDef.Server server : source.servers()) {
+            try (Sessions sessions = new Sessions(config)) {
+                if (isPrimary(sessions.open(server, TIMEOUT))) {
+                    return server;
+                }
+            } catch (SQLException e) {
+                silences.add("; " + server + ": " + Sessions.describe(e));
+            }
+        }
+        throw new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "no server of source \"" + source.name() + "\" answers as a primary" + String.join("", silences));
+    }
+
+    private List<PostgresSourceDef.Server> servers(String primary, List<String> standbys) {
+        List<PostgresSourceDef.Server> servers = new ArrayList<>(List.of(Urls.parse("primary", primary, config)));
+        standbys.forEach(url -> servers.add(Urls.parse("standby", url, config)));
+        if (servers.stream().map(PostgresSourceDef.Server::toString).distinct().count() < servers.size()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a server is named twice. To decode on the primary, name no standby");
+        }
+        return servers;
+    }
+
+    private List<String> clean(PostgresSourceDef source, List<PostgresSourceDef.Server> servers, boolean withHold) {
+        Slot slot = Slot.of(source, config);
+        Hold hold = Hold.of(source, config);
+        // The catalog no longer has these servers, so no leader has a right to its sessions, which could yet make a
+        // slot.
+        LeaderMark nobody = LeaderMark.of(source, config, () -> true);
+        Work vacate = session -> {
+            nobody.endOthers(session);
+            slot.drop(session);
+        };
+        List<String> left = new ArrayList<>();
+        for (PostgresSourceDef.Server server : servers) {
+            if (tryOn(server, vacate, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {
+                tryOn(
+                        server,
+                        session -> {
+                            if (session.one(
+                                    "SELECT NOT pg_is_in_recovery() AND " + hold.hasTraces(),
+                                    row -> row.getBoolean(1))) {
+                                hold.remove(session);
+                            }
+                        },
+                        hold.removal(),
+                        left);
+            }
+        }
+        return left;
+    }
+
+    private boolean tryOn(PostgresSourceDef.Server server, Work work, String byHand, List<String> left) {
+        try {
+            on(server, REMOVAL_TIMEOUT, work);
+            return true;
+        } catch (SQLException e) {
+            left.add("could not clean up " + server + " (" + Sessions.describe(e) + "): run " + byHand + " there");
+            return false;
+        }
+    }
+
+    private void on(PostgresSourceDef.Server server, Duration timeout, Work work) throws SQLException {
+        try (Sessions sessions = new Sessions(config)) {
+            work.run(sessions.open(server, timeout));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SQLException("interrupted", e);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Timeline;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.server.Histories;
+import io.freshet.postgres.server.History;
+import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
+final class Lookout {
+
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    /** A leader that has been replaced can open more sessions before it hears of that. */
+    private static final Duration SWEEP_PERIOD = Duration.ofSeconds(10);
+
+    private final PostgresSourceDef.Server server;
+    private final Sessions sessions;
+    private final Slot slot;
+    private final LeaderMark mark;
+    private final Hold hold;
+    private final Runnable onLost;
+    private final Semaphore pokes = new Semaphore(0);
+    private @Nullable Sighting latest;
+    private @Nullable String failure;
+    private long finishedNanos = System.nanoTime();
+    private long sweepAtNanos = System.nanoTime();
+
+    /** @param onLost called when the session breaks, unless the server is shutting down and will end the others itself */
+    Lookout(
+            PostgresSourceDef.Server server,
+            Sessions sessions,
+            Slot slot,
+            LeaderMark mark,
+            Hold hold,
+            Runnable onLost) {
+        this.server = server;
+        this.sessions = sessions;
+        this.slot = slot;
+        this.mark = mark;
+        this.hold = hold;
+        this.onLost = onLost;
+    }
+
+    /** Returns only when the thread is interrupted. */
+    void watch() throws InterruptedException {
+        while (true) {
+            try (Session session = connect()) {
+                for (Sighting last = null; ; rest()) {
+                    if (isSweepDue()) {
+                        sweep(session);
+                    }
+                    last = look(session, last);
+                    finish(last, null, last.atNanos());
+                }
+            } catch (SQLException e) {
+                finish(latest(), Sessions.describe(e), System.nanoTime());
+                if (!sessions.isShuttingDown(server, e)) {
+                    onLost.run();
+                }
+                rest();
+            }
+        }
+    }
+
+    /** The last that was heard, however old. */
+    synchronized @Nullable Sighting latest() {
+        return latest;
+    }
+
+    /** What the server has said since this instant, if anything. */
+    synchronized @Nullable Sighting since(long nanos) {
+        return failure == null && latest != null && latest.atNanos() - nanos >= 0 ? latest : null;
+    }
+
+    /** Why the server was not heard. */
+    synchronized String silence() {
+        return Confidential.mark(server) + " does not answer"
+                + (failure == null ? "" : " (" + Confidential.mark(failure) + ")");
+    }
+
+    /** Has the server asked at once. */
+    void poke() {
+        pokes.release();
+    }
+
+    /** Waits until the server has answered or refused a question asked after {@code nanos}, or the deadline passes. */
+    synchronized void await(long nanos, long deadline) throws InterruptedException {
+        while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+    }
+
+    /** Earlier leaders may have all the WAL senders, and an ordinary session needs none. */
+    private Session connect() throws SQLException, InterruptedException {
+        try {
+            return sessions.openForReplication(server, TIMEOUT);
+        } catch (SQLException e) {
+            if (!Sessions.isCrowded(e) || !isSweepDue()) {
+                throw e;
+            }
+            try (Session ordinary = sessions.open(server, TIMEOUT)) {
+                sweep(ordinary);
+            }
+            return sessions.openForReplication(server, TIMEOUT);
+        }
+    }
+
+    private boolean isSweepDue() {
+        return System.nanoTime() - sweepAtNanos >= 0;
+    }
+
+    private void sweep(Session session) throws SQLException, InterruptedException {
+        if (mark.endOthers(session)) {
+            sweepAtNanos = System.nanoTime() + SWEEP_PERIOD.toNanos();
+        }
+    }
+
+    private Sighting look(Session session, @Nullable Sighting last) throws SQLException {
+        long askedAt = System.nanoTime();
+        Timeline timeline = session.timeline();
+        History history = last != null && last.timeline().equals(timeline)
+                ? last.history()
+                : new Histories(sessions, server).read(session, timeline);
+        Slot.State state = slot.state(session).orElse(null);
+        Sighting seen = session.one(
+                "SELECT pg_is_in_recovery(), " + Session.POSITION + ", " + hold.isInstalled()
+                        + ", current_setting('synchronous_standby_names') LIKE '%*%', " + Session.STARTED_AT,
+                row -> new Sighting(
+                        server,
+                        history,
+                        row.getBoolean(1),
+                        row.getLong(2),
+                        state,
+                        row.getBoolean(3),
+                        row.getBoolean(4),
+                        row.getLong(5),
+                        askedAt));
+        // A promotion in between would pair a primary with its old timeline.
+        return session.timeline().equals(timeline) ? seen : look(session, null);
+    }
+
+    private synchronized void finish(@Nullable Sighting seen, @Nullable String failed, long askedAt) {
+        latest = seen;
+        failure = failed;
+        finishedNanos = askedAt;
+        notifyAll();
+    }
+
+    private void rest() throws InterruptedException {
+        if (pokes.tryAcquire(PERIOD.toNanos(), TimeUnit.NANOSECONDS)) {
+            pokes.drainPermits();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.connect.api.Standing;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The lookouts of all of a source's servers. Any thread may ask them. */
+final class Servers {
+    private final PostgresSourceDef source;
+    private final Map<PostgresSourceDef.Server, Lookout> lookouts = new LinkedHashMap<>();
+    private final Supplier<Standing> log;
+
+    /** The pairs of runs whose logs have been found to differ. */
+    private final Set<Set<Long>> apart = ConcurrentHashMap.newKeySet();
+
+    /** For each server, the last time that its log was found to be the same as another's. */
+    private final Map<PostgresSourceDef.Server, Match> matches = new ConcurrentHashMap<>();
+
+    private record Match(Set<Long> runs, long upto) {}
+
+    Servers(
+            PostgresSourceDef source,
+            Sessions sessions,
+            Slot slot,
+            LeaderMark mark,
+            Hold hold,
+            Supplier<Standing> log,
+            Consumer<PostgresSourceDef.Server> onLost) {
+        this.source = source;
+        this.log = log;
+        for (PostgresSourceDef.Server server : source.servers()) {
+            lookouts.put(server, new Lookout(server, sessions, slot, mark, hold, () -> onLost.accept(server)));
+        }
+    }
+
+    Collection<Lookout> lookouts() {
+        return lookouts.values();
+    }
+
+    /** Asks every server now, and waits this long for them. */
+    Survey ask(Duration patience) throws InterruptedException {
+        return since(ask(lookouts(), patience));
+    }
+
+    /** What has been heard within this time. */
+    Survey within(Duration age) {
+        return since(System.nanoTime() - age.toNanos());
+    }
+
+    /** Asks these servers now, and waits this long for them. */
+    void askAgain(List<Sighting> some, Duration patience) throws InterruptedException {
+        ask(
+                some.stream()
+                        .map(seen -> Objects.requireNonNull(lookouts.get(seen.server())))
+                        .toList(),
+                patience);
+    }
+
+    /** The last that was heard from each server that has ever answered. */
+    List<Sighting> latest() {
+        return lookouts().stream().map(Lookout::latest).filter(Objects::nonNull).toList();
+    }
+
+    /** Neither can come to have the other's history without a restart. */
+    void noteApart(Sighting one, Sighting other) {
+        apart.add(runsOf(one, other));
+    }
+
+    boolean areApart(Sighting one, Sighting other) {
+        return apart.contains(runsOf(one, other));
+    }
+
+    void noteShared(Sighting own, Sighting other, long upto) {
+        matches.put(other.server(), new Match(runsOf(own, other), upto));
+    }
+
+    /** How far the other's log was last found to be the same as this one's, or 0. */
+    long sharedBy(Sighting own, Sighting other) {
+        Match last = matches.get(other.server());
+        return last != null && last.runs().equals(runsOf(own, other)) ? last.upto() : 0;
+    }
+
+    private static Set<Long> runsOf(Sighting one, Sighting other) {
+        return Set.copyOf(List.of(one.startedAt(), other.startedAt()));
+    }
+
+    private static long ask(Collection<Lookout> some, Duration patience) throws InterruptedException {
+        long now = System.nanoTime();
+        some.forEach(Lookout::poke);
+        for (Lookout lookout : some) {
+            lookout.await(now, now + patience.toNanos());
+        }
+        return now;
+    }
+
+    private Survey since(long nanos) {
+        List<Sighting> answering = new ArrayList<>();
+        List<Sighting> heard = new ArrayList<>();
+        List<String> silences = new ArrayList<>();
+        for (Lookout lookout : lookouts()) {
+            Sighting seen = lookout.since(nanos);
+            if (seen == null) {
+                silences.add(lookout.silence());
+                Optional.ofNullable(lookout.latest()).ifPresent(heard::add);
+            } else {
+                answering.add(seen);
+                heard.add(seen);
+            }
+        }
+        Provenance origin = Provenance.of(log.get());
+        return Survey.of(
+                source,
+                answering,
+                heard,
+                silences,
+                origin != null && origin.resyncs() == source.resyncs() ? origin : null,
+                this::areApart);
+    }
+}

@@ -1,0 +1,43 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Timeline;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.server.History;
+import io.freshet.postgres.server.Slot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one server said of itself.
+ *
+ * @param position how far it has replayed, or flushed if it is a primary
+ * @param takesAnyStandby whether it would count a reader of its slot as a synchronous standby
+ * @param startedAt tells this run of the server from any other
+ * @param atNanos when it was asked
+ */
+record Sighting(
+        PostgresSourceDef.Server server,
+        History history,
+        boolean standby,
+        long position,
+        Slot.@Nullable State slot,
+        boolean hasHold,
+        boolean takesAnyStandby,
+        long startedAt,
+        long atNanos) {
+
+    Timeline timeline() {
+        return history.timeline();
+    }
+
+    /** Whether its slot can continue a log that has come this far. */
+    boolean hasSlotFor(long head) {
+        return slot != null && slot.reaches(head);
+    }
+
+    /** As a reason names it. */
+    @Override
+    public String toString() {
+        return (standby ? "the standby " : "the primary ") + Confidential.mark(server);
+    }
+}

@@ -1,0 +1,252 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail.Enumeration;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.FollowedTables;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Reference;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.postgres.server.Layout;
+import io.freshet.sql.bound.Bound;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The names of one source that a new view, a GRANT or a REVOKE goes by. Such a statement keeps what they stood for through
+ * any later renaming, so they must stand for the same on the primary as in the catalog, which trails it.
+ *
+ * @param catalog the one that the statement was bound to
+ * @param tables all whose names, columns or enums it uses
+ * @param named those of them that its text names
+ * @param enums those whose labels it may have used
+ * @param casts those whose own names it has used
+ */
+public record UsedNames(
+        Catalog catalog,
+        PostgresSourceDef source,
+        Use use,
+        List<TableDef> tables,
+        List<TableDef> named,
+        List<Enumeration> enums,
+        List<Enumeration> casts) {
+    /** What a statement takes from its tables. */
+    public enum Use {
+        /** Only that they are in the source, as for {@code ALL TABLES IN SCHEMA}. */
+        MEMBERS,
+        NAMES,
+        /** Their names, and their columns with their types. */
+        COLUMNS
+    }
+
+    /** What a primary makes of the names. */
+    public sealed interface Verdict {
+        record Same() implements Verdict {}
+
+        /** One may stand for something else, which the catalog has yet to learn. */
+        record Changed(String what) implements Verdict {}
+
+        /** No table has the name that this one had. */
+        record Gone(TableDef table) implements Verdict {}
+
+        /** No one server answered as the primary. */
+        record Unknown() implements Verdict {}
+    }
+
+    /** For each source that the statement uses. Its first such change tells: any others are for more roles, or the view's readers. */
+    public static List<UsedNames> of(Bound.Define statement, Catalog catalog) {
+        return catalog.followed().stream()
+                .flatMap(source -> statement.changes().stream()
+                        .flatMap(change -> switch (change) {
+                            case CatalogChange.CreateView(ViewDef view) ->
+                                Stream.of(ofView(statement, view.meanings(), catalog, source));
+                            case CatalogChange.ReplaceView(ViewDef view) ->
+                                Stream.of(ofView(statement, view.meanings(), catalog, source));
+                            case CatalogChange.DefineInlined(InlinedDef definition) ->
+                                Stream.of(ofView(statement, definition.query().references(), catalog, source));
+                            case CatalogChange.ChangeRole(RoleChange.SetPrivileges set) ->
+                                Stream.of(ofPrivileges(statement, set, catalog, source));
+                            default -> Stream.empty();
+                        })
+                        .limit(1))
+                .filter(names -> !names.tables().isEmpty())
+                .toList();
+    }
+
+    private static UsedNames ofView(
+            Bound.Define statement, List<Reference> meanings, Catalog catalog, PostgresSourceDef source) {
+        List<TableDef> named = namedIn(statement, source);
+        List<Enumeration> used = enumsIn(meanings.stream()
+                .flatMap(reference -> reference.columns().stream())
+                .map(Reference.Column::type));
+        List<TableDef> tables = catalog.tablesOf(source.name()).stream()
+                .filter(table -> named.contains(table)
+                        || !versionsIn(List.of(table), used).isEmpty())
+                .toList();
+        return new UsedNames(
+                catalog,
+                source,
+                Use.COLUMNS,
+                tables,
+                named,
+                versionsIn(tables, used),
+                versionsIn(tables, statement.namedEnums()));
+    }
+
+    private static UsedNames ofPrivileges(
+            Bound.Define statement, RoleChange.SetPrivileges set, Catalog catalog, PostgresSourceDef source) {
+        List<TableDef> named = namedIn(statement, source);
+        List<TableDef> tables = set.relations().stream()
+                .flatMap(relation -> catalog.tableOfRelation(relation).stream())
+                .filter(table -> table.source().equals(source.name()))
+                .toList();
+        return new UsedNames(
+                catalog, source, named.isEmpty() ? Use.MEMBERS : Use.NAMES, tables, named, List.of(), List.of());
+    }
+
+    private static List<TableDef> namedIn(Bound.Define statement, PostgresSourceDef source) {
+        return statement.namedTables().stream()
+                .filter(table -> table.source().equals(source.name()))
+                .toList();
+    }
+
+    /** Those of the enums that these tables have a version of. */
+    private static List<Enumeration> versionsIn(List<TableDef> tables, List<Enumeration> enums) {
+        List<Enumeration> own = enumsIn(tables.stream().flatMap(table -> table.types().stream()));
+        return enums.stream()
+                .filter(each -> own.stream().anyMatch(each::isVersionOf))
+                .toList();
+    }
+
+    private static List<Enumeration> enumsIn(Stream<SqlType> types) {
+        return types.map(type -> type.scalar().detail())
+                .filter(Enumeration.class::isInstance)
+                .map(Enumeration.class::cast)
+                .toList();
+    }
+
+    /**
+     * Compares them with a later catalog.
+     *
+     * @throws SqlException with 42P01 if the statement must be bound again
+     */
+    public void requireUnalteredIn(Catalog later) {
+        FollowedTables now = new FollowedTables(later);
+        Stream<TableDef> added = use == Use.MEMBERS
+                ? later.tablesOf(source.name()).stream()
+                        .filter(table -> catalog.table(table.id()).isEmpty())
+                : Stream.empty();
+        Stream.concat(tables.stream().filter(now::isAltered), added).findFirst().ifPresent(table -> {
+            throw new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "table " + table.qualifiedName() + " was altered in PostgreSQL as the statement ran");
+        });
+    }
+
+    /** Compares them with the tables that a primary has now. */
+    public Verdict on(Layout layout) {
+        Map<Long, String> names = TableNames.of(catalog, source, layout).giveTo(layout);
+        Map<String, Layout.Table> holders = new HashMap<>();
+        layout.tables().forEach(table -> holders.put(names.get(table.oid()), table));
+        LostSchemas lost = new LostSchemas(source, tables, layout);
+        for (TableDef table : named) {
+            Layout.Table holder = holders.get(table.name());
+            // Without its oid, the name that a table will have is only a guess.
+            if (holder == null && table.original() != null) {
+                return new Verdict.Gone(table);
+            }
+            if (holder == null || !is(table, holder, lost) || (use == Use.COLUMNS && !hasItsColumns(table, holder))) {
+                return new Verdict.Changed("table " + table.qualifiedName());
+            }
+        }
+        for (TableDef table : use == Use.MEMBERS ? tables : List.<TableDef>of()) {
+            Layout.Table holder = holders.get(table.name());
+            if (holder != null
+                    && !is(table, holder, lost)
+                    && tables.stream().noneMatch(other -> is(other, holder, lost))) {
+                return new Verdict.Changed("table " + table.qualifiedName());
+            }
+        }
+        List<Enumeration> present = enumsIn(layout.tables().stream()
+                .flatMap(table -> table.columns().stream())
+                .map(Layout.Column::type));
+        return enums.stream()
+                .filter(known -> isRenamed(known, present))
+                .findFirst()
+                .<Verdict>map(known -> new Verdict.Changed("type " + known.name()))
+                .orElseGet(Verdict.Same::new);
+    }
+
+    /** A table whose oid was not kept is known by the identity that was made from that, unless it shares it. */
+    private boolean is(TableDef table, Layout.Table now, LostSchemas lost) {
+        Upstream.Original original = table.original();
+        return original != null
+                ? original.oid() == now.oid()
+                : catalog.relationOf(table) == table.relation()
+                        && lost.originalOf(table)
+                                .filter(found -> found.oid() == now.oid())
+                                .isPresent();
+    }
+
+    /** An enum's labels are part of its type. An earlier release may have described the same type otherwise. */
+    private static boolean hasItsColumns(TableDef table, Layout.Table now) {
+        Upstream.Original original = table.original();
+        List<ColumnDef> known = table.visibleColumns();
+        List<Layout.Column> present = now.columns();
+        return known.stream()
+                        .map(ColumnDef::name)
+                        .toList()
+                        .equals(present.stream().map(Layout.Column::name).toList())
+                && (original == null
+                        || original.numbers()
+                                .equals(present.stream()
+                                        .map(Layout.Column::number)
+                                        .toList()))
+                && (table.sqlName() == null
+                        || ColumnDef.types(known)
+                                .equals(present.stream()
+                                        .map(Layout.Column::type)
+                                        .toList()));
+    }
+
+    /** Labels are known by their oids. If none of those is left, only a type that reads the same is sure to mean the same. */
+    private boolean isRenamed(Enumeration known, List<Enumeration> present) {
+        for (Enumeration now : present) {
+            Enumeration version = new Enumeration(
+                    now.schema(),
+                    now.name(),
+                    now.labels(),
+                    now.ids().stream().map(oid -> idIn(known, oid)).toList());
+            if (known.isVersionOf(version)) {
+                return known.labels().stream().anyMatch(label -> !label.equals(known.labelIn(version, label)))
+                        || (casts.contains(known) && !isNamesake(known, now));
+            }
+        }
+        return present.stream().anyMatch(now -> isNamesake(known, now) && !known.equals(now));
+    }
+
+    /** The id that the enum has for the label with this oid. Earlier releases took the oid itself. */
+    private long idIn(Enumeration known, long oid) {
+        Upstream.Original original = tables.getFirst().original();
+        return (original == null ? LongStream.rangeClosed(0, source.resyncs()) : LongStream.of(original.salt()))
+                .map(salt -> Schema.identityOf(source, salt, oid))
+                .filter(known.ids()::contains)
+                .findFirst()
+                .orElse(oid);
+    }
+
+    private static boolean isNamesake(Enumeration one, Enumeration other) {
+        return one.schema().equals(other.schema()) && one.name().equals(other.name());
+    }
+}

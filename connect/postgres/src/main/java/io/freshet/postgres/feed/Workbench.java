@@ -1,0 +1,56 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Stall;
+import io.freshet.connect.api.Standing;
+import io.freshet.core.Check;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.decode.BlockFile;
+import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.decode.Streaming;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
+import java.util.concurrent.ExecutionException;
+
+/** What lasts as long as a leadership does, for each of its connections to use. */
+record Workbench(
+        Env env,
+        PostgresSourceDef source,
+        Slot slot,
+        LeaderMark mark,
+        Connector.Host host,
+        Outbox outbox,
+        Streaming streaming,
+        Servers servers,
+        WalHeartbeat hastener,
+        Activity activity) {
+    /** Where the committed log stands. */
+    Standing log() {
+        return host.log();
+    }
+
+    /** Only the leader has such files, so no majority's disks fill, and they may take half of its reserve. */
+    BlockFile newFile() {
+        return new BlockFile(env.disk(), env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2);
+    }
+
+    /** The next leader ends any that this one leaves open. */
+    Sessions newSessions() {
+        return new Sessions(env.config(), mark);
+    }
+
+    /**
+     * To be called before a slot is made, once the session that will make it is open. A statement that takes the server
+     * from the source after this ends that session before it drops the slot, so none is left behind.
+     */
+    void confirmForSlot() throws Stall, InterruptedException {
+        try {
+            host.confirmSource().get();
+        } catch (ExecutionException e) {
+            throw (Stall) Check.notNull(e.getCause(), "the stall");
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.freshet.postgres.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.SqlState;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.net.SocketTimeoutException;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+
+/** Opens sessions, and can break them all from any thread, which ends whatever blocks in them. */
+public final class Sessions implements AutoCloseable {
+    /** What the first statement depends on. A standby runs no query in a serializable transaction. */
+    private static final String AT_LOGIN =
+            " -c search_path=pg_catalog,pg_temp -c default_transaction_isolation=read\\ committed";
+
+    /**
+     * Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. It sets nothing
+     * unless the server's process was started by this very login: a pooler would pass it on to an application.
+     */
+    private static final String SETTINGS = """
+            WITH known AS MATERIALIZED (SELECT name, source FROM pg_settings)
+            SELECT set_config(name, wanted, false) FROM known JOIN (VALUES
+                ('TimeZone', 'UTC'), ('DateStyle', 'ISO, MDY'), ('IntervalStyle', 'postgres'), ('extra_float_digits', '3'),
+                ('bytea_output', 'hex'), ('standard_conforming_strings', 'on'), ('row_security', 'off'), ('jit', 'off'),
+                ('synchronous_commit', 'local'), ('tcp_keepalives_idle', '10'), ('default_transaction_read_only', 'off'),
+                ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'),
+                ('idle_session_timeout', '0'), ('idle_in_transaction_session_timeout', '0')) settings(name, wanted) USING (name)
+            WHERE (SELECT bool_and(source = 'client') FROM known WHERE name IN ('search_path', 'default_transaction_isolation'))""";
+
+    /** How PgBouncer refuses settings at login. */
+    private static final String REFUSED_BY_POOLER = "unsupported startup parameter";
+
+    /** A URL leads to something that shares the server's sessions among its clients. */
+    static final class Pooled extends SQLException {
+        private static final long serialVersionUID = 1;
+
+        Pooled() {
+            super("it is a connection pooler, which Freshet can't work through: use the server's own address", "08004");
+        }
+    }
+
+    private final ClusterConfig config;
+    private final @Nullable LeaderMark mark;
+    private final Set<Session> open = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    public Sessions(ClusterConfig config) {
+        this(config, null);
+    }
+
+    /** @param mark for every session, if they are a leader's */
+    public Sessions(ClusterConfig config, @Nullable LeaderMark mark) {
+        this.config = config;
+        this.mark = mark;
+    }
+
+    /**
+     * Opens an ordinary session.
+     *
+     * @param timeout how long the server may stay silent when it owes an answer
+     */
+    public Session open(PostgresSourceDef.Server server, Duration timeout) throws SQLException {
+        return open(server, timeout, new Properties());
+    }
+
+    /** A session that takes the replication protocol's commands as well as SQL. */
+    public Session openForReplication(PostgresSourceDef.Server server, Duration timeout) throws SQLException {
+        Properties properties = new Properties();
+        properties.setProperty("replication", "database");
+        return open(server, timeout, properties);
+    }
+
+    /** The first line of what the server or the driver said. The rest may quote rows. */
+    public static String describe(SQLException failure) {
+        return String.valueOf(failure.getMessage())
+                .lines()
+                .findFirst()
+                .orElse("")
+                .replaceFirst(" Check that the hostname.*", "");
+    }
+
+    /** Whether the connection or the server went away, and so the statement may yet succeed. */
+    public static boolean isOutage(SQLException failure) {
+        String state = String.valueOf(failure.getSQLState());
+        return state.startsWith("08") || state.startsWith("57");
+    }
+
+    /** Whether the server had no connection or WAL sender free. */
+    public static boolean isCrowded(SQLException failure) {
+        return "53300".equals(failure.getSQLState());
+    }
+
+    /** Whether that is why a session has failed. A server that has fallen silent is not asked. */
+    public boolean isShuttingDown(PostgresSourceDef.Server server, SQLException failure) {
+        if (closed || failure.getCause() instanceof SocketTimeoutException) {
+            return false;
+        }
+        try (Session _ = open(server, Duration.ofSeconds(1))) {
+            return false;
+        } catch (SQLException e) {
+            return SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState());
+        }
+    }
+
+    /** Closes them, and has the server give up whatever they are waiting for. */
+    public void cancel() {
+        open.forEach(Session::cancel);
+        close();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        open.forEach(Session::close);
+    }
+
+    /** Gives a new session its settings, or fails and leaves it as it was. */
+    static void configure(Session session) throws SQLException {
+        if (session.all(SETTINGS, _ -> true).isEmpty()) {
+            throw new Pooled();
+        }
+    }
+
+    private Connection connect(PostgresSourceDef.Server server, Duration timeout, Properties properties)
+            throws SQLException {
+        properties.putAll(Urls.properties(server, config));
+        properties.setProperty("options", (properties.getProperty("options", "") + AT_LOGIN).strip());
+        properties.setProperty("ApplicationName", "freshet");
+        properties.setProperty("preferQueryMode", "simple");
+        properties.setProperty("assumeMinServerVersion", "10");
+        properties.setProperty("allowEncodingChanges", "true");
+        properties.setProperty("tcpKeepAlive", "true");
+        properties.setProperty("socketTimeout", Long.toString(Math.min(timeout.toSeconds(), 5)));
+        String url = "jdbc:postgresql://" + server + "/" + URLEncoder.encode(server.database(), UTF_8);
+        try {
+            return Objects.requireNonNull(new Driver().connect(url, properties));
+        } catch (SQLException e) {
+            throw describe(e).contains(REFUSED_BY_POOLER) ? new Pooled() : e;
+        }
+    }
+
+    private Session open(PostgresSourceDef.Server server, Duration timeout, Properties properties) throws SQLException {
+        Session session = new Session(connect(server, timeout, properties), open::remove);
+        open.add(session);
+        try {
+            if (closed) {
+                session.close();
+            }
+            configure(session);
+            if (mark != null) {
+                mark.putOn(session);
+            }
+            session.acceptAnyBytes();
+            session.setTimeout(timeout);
+            return session;
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.freshet.postgres.server;
+
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/** A source's logical replication slot, which has the same name on each server that has one. */
+public record Slot(String name) {
+    /**
+     * Flushes the primary's log, which a commit does only if its transaction has written. It writes a message and rolls that
+     * back, so it touches no table, and no consumer of messages is sent one.
+     */
+    public static final String FLUSH_LOG =
+            "BEGIN; SAVEPOINT unsent; SELECT pg_logical_emit_message(true, 'freshet', ''); ROLLBACK TO unsent; COMMIT";
+
+    private static final int NAME_PART = 36;
+    private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
+    private static final Duration RELEASE_POLL = Duration.ofMillis(10);
+
+    /**
+     * A slot as its server describes it.
+     *
+     * @param lost whether the server has given up the log or the catalog rows that it needs
+     * @param confirmed decoding can't start before this
+     * @param keptBytes how much log the server keeps for it
+     */
+    public record State(boolean lost, long confirmed, long keptBytes) {
+        /** Whether decoding can go on from this position without a gap. */
+        public boolean reaches(long position) {
+            return !lost && confirmed > 0 && confirmed <= position;
+        }
+    }
+
+    /** The source's slot in the cluster that has this configuration, which must be a node's own. */
+    public static Slot of(PostgresSourceDef source, ClusterConfig config) {
+        String name = source.name().substring(0, Math.min(source.name().length(), NAME_PART));
+        return new Slot("freshet_" + name + "_" + HexFormat.of().toHexDigits(ownerOf(source, config)));
+    }
+
+    /** A cluster that was restored from a backup must share nothing on the servers with the one that was backed up. */
+    static long ownerOf(PostgresSourceDef source, ClusterConfig config) {
+        return source.id() ^ config.get(ClusterSetting.HISTORY_BASE);
+    }
+
+    public Optional<State> state(Session session) throws SQLException {
+        return session.all("""
+                SELECT wal_status = 'lost' OR conflicting, confirmed_flush_lsn - '0/0',
+                       CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
+                            ELSE pg_current_wal_lsn() END - restart_lsn
+                """ + row(), row -> new State(row.getBoolean(1), row.getLong(2), row.getLong(3))).stream()
+                .findFirst();
+    }
+
+    /** Whether the slot was made in another database than the session's, as one that had its name. */
+    public boolean isOfAnotherDatabase(Session session) throws SQLException {
+        return !session.all("SELECT 1 " + row() + " AND database <> current_database()", _ -> true)
+                .isEmpty();
+    }
+
+    /** The server keeps its log from here on for the slot. That is nowhere if it has no such slot. */
+    public long restartPoint(Session session) throws SQLException {
+        return session
+                .all("SELECT restart_lsn - '0/0' " + row() + " AND restart_lsn IS NOT NULL", row -> row.getLong(1))
+                .stream()
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Makes the slot afresh, which waits for the transactions that are running. It has the commits after the position that this gives. */
+    public long create(Session session) throws SQLException, InterruptedException {
+        drop(session);
+        return session.one(
+                "CREATE_REPLICATION_SLOT " + name + " LOGICAL pgoutput (SNAPSHOT 'nothing')",
+                row -> Session.parseLsn(row.getString(2)));
+    }
+
+    public void advance(Session session, long position) throws SQLException {
+        session.execute("SELECT pg_replication_slot_advance(slot_name, '" + Session.lsn(position) + "') " + row());
+    }
+
+    /** Drops the slot, if the server has it. */
+    public void drop(Session session) throws SQLException, InterruptedException {
+        release(session);
+        session.execute("SELECT pg_drop_replication_slot(slot_name) " + row());
+    }
+
+    /** Ends the session that is using the slot, which may be a paused or cut-off leader's. */
+    public void release(Session session) throws SQLException, InterruptedException {
+        String terminate = "SELECT pg_terminate_backend(active_pid) " + row() + " AND active_pid IS NOT NULL";
+        long polls = RELEASE_WAIT.dividedBy(RELEASE_POLL);
+        while (!session.all(terminate, _ -> true).isEmpty() && polls-- > 0) {
+            Thread.sleep(RELEASE_POLL);
+        }
+    }
+
+    private String row() {
+        return "FROM pg_replication_slots WHERE slot_name = '" + name + "'";
+    }
+}

@@ -1,0 +1,205 @@
+package io.freshet.postgres.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Turns connection URLs into {@link PostgresSourceDef.Server}s, whose passwords only the cluster's secret opens. */
+public final class Urls {
+    private static final String HOST = "[\\w.-]+|\\[[0-9a-fA-F:.]+]";
+    private static final Pattern URL =
+            Pattern.compile("postgres(?:ql)?://(?:(?<user>[^:@/?]*)(?::(?<password>[^/?]*))?@)?" + "(?<host>" + HOST
+                    + ")?(?::(?<port>\\d{1,5}))?(?<others>,[^/?@]*)?(?:/(?<dbname>[^/?@]*))?(?:\\?(?<query>.*))?");
+    /** The parts of a URL that its parameters can give too. */
+    private static final List<String> PARTS = List.of("user", "password", "host", "port", "dbname");
+
+    private static final int CONNECT_SECONDS = 2;
+    private static final String DEFAULT_PORT = "5432";
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BITS = 128;
+    private static final SecureRandom NONCES = new SecureRandom();
+
+    private Urls() {}
+
+    /** Reads a URL as libpq would. An error never quotes it, since any part of a malformed one may be the password. */
+    public static PostgresSourceDef.Server parse(String option, String url, ClusterConfig config) {
+        Matcher parts = URL.matcher(url.strip());
+        if (!parts.matches()) {
+            throw invalid(
+                    option,
+                    "write postgres://user:password@host:port/database, with special characters percent-encoded");
+        }
+        Map<String, String> parameters = new TreeMap<>();
+        for (String name : PARTS) {
+            parameters.put(name, decode(option, Objects.requireNonNullElse(parts.group(name), "")));
+        }
+        for (String pair : Objects.requireNonNullElse(parts.group("query"), "").split("&", -1)) {
+            if (!pair.isEmpty()) {
+                add(option, pair, parameters);
+            }
+        }
+        parameters.values().removeIf(String::isEmpty);
+        String host = parameters.getOrDefault("host", "").replaceFirst("^[0-9a-fA-F.]*:[0-9a-fA-F:.]*$", "[$0]");
+        String port = parameters.getOrDefault("port", DEFAULT_PORT);
+        String user = parameters.getOrDefault("user", "");
+        String database = parameters.getOrDefault("dbname", user);
+        String password = seal(parameters.getOrDefault("password", ""), config);
+        PARTS.forEach(parameters::remove);
+        if (parts.group("others") != null || !host.matches(HOST)) {
+            throw invalid(option, "it must name one host, by TCP. Give each standby as a \"standby\" of its own");
+        }
+        if (user.isEmpty() || !port.matches("0*[1-9][0-9]{0,4}") || Integer.parseInt(port) > 65535) {
+            throw invalid(option, user.isEmpty() ? "it names no user" : "its port must be from 1 to 65535");
+        }
+        // Anybody can get a certificate from a public authority, so only the name in it proves anything.
+        if (LibpqTls.SYSTEM.equals(parameters.get(UrlParameter.SSLROOTCERT.key()))
+                && !parameters
+                        .computeIfAbsent(UrlParameter.SSLMODE.key(), _ -> "verify-full")
+                        .equals("verify-full")) {
+            throw invalid(option, "sslrootcert=system needs sslmode=verify-full");
+        }
+        parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> seal(plain, config));
+        return new PostgresSourceDef.Server(host, Integer.parseInt(port), database, user, password, parameters);
+    }
+
+    private static void add(String option, String pair, Map<String, String> parameters) {
+        String[] sides = pair.split("=", 2);
+        if (sides.length < 2) {
+            throw invalid(option, "each parameter must be written name=value");
+        }
+        String key = sides[0].equals("database") ? "dbname" : decode(option, sides[0]);
+        String value = decode(option, sides[1]);
+        if (pair.equals("ssl=true") || pair.equals("requiressl=1")) {
+            parameters.put(UrlParameter.SSLMODE.key(), "require");
+        } else if (PARTS.contains(key)) {
+            parameters.put(key, value);
+        } else if (UrlParameter.UNSUPPORTED.contains(key)) {
+            throw invalid(option, "Freshet does not support its parameter " + key);
+        } else if (!UrlParameter.OVERRULED.contains(key)) {
+            String objection = UrlParameter.named(key)
+                    .orElseThrow(() -> invalid(option, "its parameters may only be libpq's, such as sslmode"))
+                    .objectionTo(value);
+            if (objection != null) {
+                throw invalid(option, objection);
+            }
+            parameters.put(key, value);
+        }
+    }
+
+    /** What the driver needs to log in. */
+    static Properties properties(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
+        Properties properties = new Properties();
+        for (UrlParameter parameter : UrlParameter.values()) {
+            String value = server.parameters().get(parameter.key());
+            if (value != null) {
+                properties.setProperty(
+                        parameter.property(), parameter == UrlParameter.SSLPASSWORD ? unseal(value, config) : value);
+            }
+        }
+        // Zero would mean for ever, and a server that is gone would never be tried again.
+        if (Integer.parseInt(properties.getProperty(UrlParameter.CONNECT_TIMEOUT.property(), "0")) <= 0) {
+            properties.setProperty(UrlParameter.CONNECT_TIMEOUT.property(), Integer.toString(CONNECT_SECONDS));
+        }
+        properties.setProperty("user", server.user());
+        properties.setProperty("password", passwordOf(server, config));
+        properties.setProperty("sslfactory", LibpqTls.class.getName());
+        return properties;
+    }
+
+    /** The source for another cluster, which has a secret of its own. */
+    public static PostgresSourceDef resealed(PostgresSourceDef source, ClusterConfig from, ClusterConfig to) {
+        List<PostgresSourceDef.Server> servers = new ArrayList<>();
+        for (PostgresSourceDef.Server server : source.servers()) {
+            try {
+                String password = seal(passwordOf(server, from), to);
+                Map<String, String> parameters = new TreeMap<>(server.parameters());
+                String ofKey = parameters.get(UrlParameter.SSLPASSWORD.key());
+                if (ofKey != null) {
+                    parameters.put(UrlParameter.SSLPASSWORD.key(), seal(unseal(ofKey, from), to));
+                }
+                servers.add(new PostgresSourceDef.Server(
+                        server.host(), server.port(), server.database(), server.user(), password, parameters));
+            } catch (SQLException e) {
+                // It did not work before either, and the source will say so.
+                servers.add(server);
+            }
+        }
+        return source.on(servers);
+    }
+
+    static String passwordOf(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
+        return unseal(server.sealedPassword(), config);
+    }
+
+    private static String unseal(String text, ClusterConfig config) throws SQLException {
+        byte[] sealed = Base64.getDecoder().decode(text);
+        try {
+            Cipher cipher = cipher(Cipher.DECRYPT_MODE, Arrays.copyOf(sealed, NONCE_BYTES), config);
+            return new String(cipher.doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES), UTF_8);
+        } catch (GeneralSecurityException e) {
+            throw new SQLException(
+                    "its password was stored under another cluster secret: give it again with ALTER SOURCE ... SET", e);
+        }
+    }
+
+    private static String seal(String password, ClusterConfig config) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        NONCES.nextBytes(nonce);
+        try {
+            byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce, config).doFinal(password.getBytes(UTF_8));
+            return Base64.getEncoder()
+                    .encodeToString(ByteBuffer.allocate(NONCE_BYTES + sealed.length)
+                            .put(nonce)
+                            .put(sealed)
+                            .array());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JVM has AES-GCM", e);
+        }
+    }
+
+    private static Cipher cipher(int mode, byte[] nonce, ClusterConfig config) throws GeneralSecurityException {
+        byte[] key =
+                MessageDigest.getInstance("SHA-256").digest(("source passwords:" + config.secret()).getBytes(UTF_8));
+        Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BITS, nonce));
+        return cipher;
+    }
+
+    private static String decode(String option, String encoded) {
+        if (encoded.contains("%00")) {
+            throw invalid(option, "it may not hold %00");
+        }
+        try {
+            return URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw invalid(option, "a '%' must be followed by two hexadecimal digits");
+        }
+    }
+
+    private static SqlException invalid(String option, String advice) {
+        return new SqlException(
+                SqlState.INVALID_PARAMETER_VALUE, "the URL of \"" + option + "\" is not valid: " + advice);
+    }
+}

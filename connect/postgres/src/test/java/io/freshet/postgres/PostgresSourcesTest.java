@@ -1,0 +1,58 @@
+package io.freshet.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Urls;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.testkit.PostgresServer;
+import io.freshet.testkit.Relay;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PostgresSourcesTest {
+    private final ClusterConfig config = ClusterConfig.of(List.of());
+
+    @Test
+    void aLeaderLosesTheSessionsThatCouldMakeASlotOnAServerThatIsLeftOut() throws SQLException {
+        PostgresSourceDef.Server server =
+                Urls.parse("primary", PostgresServer.shared().url("postgres"), config);
+        PostgresSourceDef source = new PostgresSourceDef(77, "s", List.of(server), "p", 0, 0);
+        try (Sessions leader = new Sessions(config, LeaderMark.of(source, config, () -> true))) {
+            Session session = leader.open(server, Duration.ZERO);
+            PostgresSources sources = new PostgresSources(config);
+
+            assertThat(sources.leave(source, source)).isEmpty();
+            assertThat(session.startedAt()).isPositive();
+
+            assertThat(sources.leave(source, source.on(List.of()))).isEmpty();
+            assertThatThrownBy(() -> session.execute("SELECT pg_sleep(5)")).isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void aServerThatOnlyGetsAnotherAddressKeepsItsSlot() throws SQLException {
+        PostgresServer postgres = PostgresServer.shared();
+        String url = postgres.url("postgres");
+        PostgresSourceDef.Server server = Urls.parse("primary", url, config);
+        PostgresSourceDef source = new PostgresSourceDef(78, "s", List.of(server), "p", 0, 0);
+        try (Relay relay = new Relay(postgres.port());
+                Sessions leader = new Sessions(config, LeaderMark.of(source, config, () -> true))) {
+            String relayed = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
+            Session session = leader.open(server, Duration.ZERO);
+            Slot slot = Slot.of(source, config);
+            session.execute("SELECT pg_create_physical_replication_slot('" + slot.name() + "')");
+
+            new PostgresSources(config).leave(source, source.on(List.of(Urls.parse("primary", relayed, config))));
+
+            assertThat(slot.state(session)).isPresent();
+        }
+    }
+}

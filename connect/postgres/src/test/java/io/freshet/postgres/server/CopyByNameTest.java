@@ -1,0 +1,45 @@
+package io.freshet.postgres.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.decode.EditEncoder;
+import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.decode.RowQuery;
+import io.freshet.postgres.feed.Schema;
+import io.freshet.testkit.PostgresServer;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query names a table by its schema, which no lock keeps from being renamed. */
+class CopyByNameTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE next.t (id int PRIMARY KEY); INSERT INTO next.t VALUES (2)",
+                "CREATE TABLE next.t (id int PRIMARY KEY)"
+            })
+    void aCopyFailsRatherThanReadTheTableThatHasTakenItsName(String other) throws SQLException {
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute(
+                    "CREATE SCHEMA live; CREATE SCHEMA next; " + other + "; CREATE TABLE live.t (id int PRIMARY KEY);"
+                            + "INSERT INTO live.t VALUES (1); CREATE PUBLICATION p FOR TABLE live.t");
+            List<Followed> tables = Schema.first(
+                    new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0),
+                    Publication.describe(session, "p").layout());
+            Followed table = tables.getFirst();
+            RowQuery query = RowQuery.of(session, table.published());
+            EditEncoder encoder = table.encoderFor(table.published().oid(), table.columnNames());
+            assertThat(query.read(table.columnNames(), "true", encoder, 1000, true)
+                            .rows())
+                    .isOne();
+
+            session.execute("ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live");
+            assertThatThrownBy(() -> query.read(table.columnNames(), "true", encoder, 1000, true))
+                    .hasMessageContaining("another table has taken the name live.t");
+        }
+    }
+}

@@ -1,20 +1,0 @@
-# A view that was moved out slows no writer (open)
-
-Script: `promise/view-that-was-moved-out-slows-no-writer`. Found by the developer, in [the trials of the throttle](bug-long-step-released-the-throttle.md).
-
-**How it shows.** A slow view that had been moved out of its group fell 54 s behind in two minutes, and its writers kept their rate. P93 has no such exception.
-
-**Cause.** `Setbacks` exempts such a view on purpose.
-
-**Tried.** Taking the exemption out (`5b6a4c39`). It was undone: by reading, one runaway view would then slow its sources to nearly nothing, against P84.
-
-Then a bounded slowing: such a view throttled its sources as any other does, but never below a quarter of the rate that the writers had reached. The script's load, one run each, on a busy machine:
-
-| writer, rows a second | its share of that | the slow view | its neighbour |
-| --- | --- | --- | --- |
-| 6,750 | down to 31% | 36 s behind at worst, and level after 90 s | under 0.1 s |
-| 27,000 | 20%, for most of the last 80 s | 96 s behind after 110 s, and still losing a second each second | under 0.1 s |
-
-It mends the first case. In the second both promises fail: the view is never level, and its neighbours get a fifth of their writes for nothing. Any bound has such a case, so it was not kept.
-
-Not tried: slowing only while the view gets through more than the bound, and letting the writers go otherwise. That would narrow the bug, but not close it.

@@ -1,0 +1,441 @@
+package io.freshet.plan;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.access.Revocation;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Makes a batch of changes to a fresh copy of a catalog, and refuses those that would leave it inconsistent. */
+final class CatalogEdit {
+    private final Catalog next;
+    private final List<RoleChange> roleChanges = new ArrayList<>();
+
+    private final FormerNames formerNames;
+
+    /** The objects that clients have dropped or redefined. */
+    private final Set<Long> changed = new HashSet<>();
+
+    private boolean knowsDependents;
+    private boolean hasPremises;
+
+    CatalogEdit(Catalog next) {
+        this.next = next;
+        this.formerNames = new FormerNames(next);
+    }
+
+    void make(List<CatalogChange> changes) {
+        for (CatalogChange change : changes) {
+            switch (change) {
+                case Premise.KnowsDependents _ -> knowsDependents = true;
+                case Premise premise -> {
+                    settleRoles();
+                    premise.require(next);
+                    hasPremises = true;
+                }
+                case CatalogChange.CreateSource(PostgresSourceDef source) -> create(source);
+                case CatalogChange.AlterSource(PostgresSourceDef source) ->
+                    followed(source.id()).ifPresent(old -> {
+                        next.followed.put(old.name(), source);
+                        raiseVersion(old.id());
+                    });
+                case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
+                case CatalogChange.CreateTable(TableDef table) -> create(table);
+                case CatalogChange.AlterTable(TableDef table) -> alter(table);
+                case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+                case CatalogChange.PassFence fence -> pass(fence);
+                case CatalogChange.FollowTables follow ->
+                    followed(follow.source()).ifPresent(source -> follow(source, follow));
+                case CatalogChange.CreateView(ViewDef view) -> create(view);
+                case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
+                case CatalogChange.Replacing step -> replace(step);
+                case CatalogChange.CreateIndex(IndexDef index) -> create(index);
+                case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
+                case CatalogChange.CreateSchema(SchemaDef schema) -> {
+                    next.requireNoSchema(schema.name());
+                    next.add(schema);
+                }
+                case CatalogChange.DropSchema(long id) -> next.object(id).ifPresent(this::dropSchema);
+                case CatalogChange.DefineInlined(InlinedDef definition) -> define(definition);
+                case CatalogChange.DropInlined(long id) -> next.inlined(id).ifPresent(this::drop);
+                case CatalogChange.Rename rename -> new Renaming(next).make(rename);
+                case CatalogChange.SetProperty(Property property) -> next.set(property);
+                case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
+                case CatalogChange.ChangeRole(RoleChange role) -> {
+                    roleChanges.add(role);
+                    if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
+                        revoke(id, revocation);
+                    }
+                }
+            }
+        }
+        next.replacements.settle(next.version());
+        next.indexes.values().removeIf(index -> !isIndexable(index));
+        settleRoles();
+        next.properties.values().removeIf(property -> !property.belongsIn(next));
+        if (!changed.isEmpty()) {
+            new InlinedInputs(next, this::dependedOn).check(changed);
+        }
+        next.properties(Property.Owner.class)
+                .filter(owner -> next.roles.find(owner.role()).isEmpty())
+                .findFirst()
+                .ifPresent(owner -> {
+                    throw new SqlError(
+                                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                                    "a role cannot be dropped while it owns "
+                                            + next.object(owner.object()).orElseThrow(),
+                                    "Use REASSIGN OWNED or DROP OWNED first.")
+                            .toException();
+                });
+    }
+
+    /** Copying the roles is dear, so their changes wait until something reads them. */
+    private void settleRoles() {
+        next.roles = next.roles.apply(
+                roleChanges,
+                object -> next.hasRelation(object)
+                        || next.object(object)
+                                .filter(found -> found.kind() != ObjectKind.ROLE)
+                                .isPresent());
+        roleChanges.clear();
+    }
+
+    private void raiseVersion(long object) {
+        next.set(new Property.Version(object, next.versionOf(object) + 1));
+    }
+
+    private Optional<PostgresSourceDef> followed(long id) {
+        return next.followed.values().stream()
+                .filter(source -> source.id() == id)
+                .findFirst();
+    }
+
+    private void create(PostgresSourceDef source) {
+        if (followed(source.id()).isEmpty()) {
+            next.requireNoSource(source.name());
+            next.sources.add(source.name());
+            next.followed.put(source.name(), source);
+        }
+    }
+
+    private void drop(PostgresSourceDef source) {
+        refuseIfAny(
+                next.views().stream()
+                        .filter(view -> view.sources().contains(source.name()))
+                        .toList(),
+                "source " + source.name());
+        next.tablesOf(source.name()).forEach(this::drop);
+        next.replacements.retired().stream()
+                .filter(view -> view.sources().contains(source.name()))
+                .forEach(view -> next.replacements.forget(view.id()));
+        next.followedRevisions.remove(source.id());
+        next.sources.remove(source.name());
+        next.followed.remove(source.name());
+        roleChanges.add(new RoleChange.SettleRevocations(source.name(), Long.MAX_VALUE));
+    }
+
+    /** Gives a source these tables. A name that passes to another brings the revocations that wait for it. */
+    private void setTables(PostgresSourceDef source, List<TableDef> tables, Set<Long> lost) {
+        for (TableDef table : tables) {
+            if (!next.hasRelation(table.relation())) {
+                roleChanges.addAll(
+                        next.rights().defaultGrants(next.rights().ownerOf(source.id()), source.id(), table.relation()));
+            }
+        }
+        Map<Revocation, Optional<Long>> holders = new HashMap<>();
+        next.roles().all().forEach(role -> role.unsettled().forEach(each -> holders.put(each, holderOf(each))));
+        next.setTables(source.name(), tables, lost);
+        for (RoleDef role : next.roles().all()) {
+            role.unsettled().stream()
+                    .filter(each -> !holderOf(each).equals(holders.get(each)))
+                    .forEach(each -> revoke(role.id(), each));
+        }
+    }
+
+    private void revoke(long role, Revocation revocation) {
+        holderOf(revocation)
+                .ifPresent(relation -> roleChanges.add(
+                        new RoleChange.SetPrivileges(role, List.of(relation), revocation.privileges(), false)));
+    }
+
+    private Optional<Long> holderOf(Revocation revocation) {
+        return next.table(revocation.source(), revocation.table()).map(next::relationOf);
+    }
+
+    private void follow(PostgresSourceDef source, CatalogChange.FollowTables change) {
+        if (change.revision() < next.revisionOf(source)) {
+            throw changedMeanwhile("source " + source.name());
+        }
+        next.followedRevisions.put(source.id(), change.revision());
+        setTables(source, change.tables(), new HashSet<>(Objects.requireNonNullElse(change.lost(), List.of())));
+        FollowedTables tables = new FollowedTables(next);
+        Set<Long> replanned = new HashSet<>();
+        for (CatalogChange.Replanned each : change.views()) {
+            if (next.views.withId(each.predecessor()) == null) {
+                throw changedMeanwhile("materialized view " + each.view().name());
+            }
+            requireTables(each.view());
+            replanned.add(each.predecessor());
+        }
+        for (ViewDef view : next.views()) {
+            if (!replanned.contains(view.id())
+                    && (next.replacements.isFrozen(view.id())
+                            ? !replanned.isEmpty()
+                            : view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
+                throw changedMeanwhile("materialized view " + view.name());
+            }
+        }
+        if (!replanned.isEmpty()
+                || next.replacements.requested().stream()
+                        .anyMatch(
+                                view -> view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
+            next.replacements.force(
+                    source.name(),
+                    change.views().stream().map(CatalogChange.Replanned::view).toList(),
+                    next.version(),
+                    change.lost() != null,
+                    tables::awaitsCopy);
+        }
+        if (change.lost() != null) {
+            next.replacements.freezeRetired(tables::awaitsCopy);
+        }
+    }
+
+    static SqlException changedMeanwhile(String what) {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "could not serialize access because " + what + " changed meanwhile");
+    }
+
+    private void create(TableDef table) {
+        if (next.table(table.id()).isPresent()) {
+            return;
+        }
+        if (!next.sources.contains(table.source())) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + table.source() + "\" does not exist");
+        }
+        if (next.relationNamed(new QualifiedName(table.source(), table.name())).isPresent()) {
+            throw duplicate(table.name());
+        }
+        next.add(table);
+    }
+
+    private void alter(TableDef table) {
+        TableDef current = next.table(table.id()).orElseThrow(() -> missing(table.qualifiedName()));
+        if (current.descendsFrom(table)) {
+            return;
+        }
+        if (!table.descendsFrom(current)) {
+            throw alteredMeanwhile(table);
+        }
+        // A retired definition may go on reading the column, since nothing that it computes from now on is shown.
+        for (int place : table.dropped()) {
+            if (!current.dropped().contains(place) && place < current.columns().size()) {
+                refuseIfAny(next.readersOf(current, place), describe(current, place));
+            }
+        }
+        next.add(table.atGeneration(current.generation()));
+        raiseVersion(table.id());
+        changed.add(table.id());
+    }
+
+    private static SqlException alteredMeanwhile(TableDef table) {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
+    }
+
+    private void pass(CatalogChange.PassFence fence) {
+        TableDef table = next.table(fence.table()).orElseThrow(() -> changedMeanwhile("a table"));
+        if (table.generation() != fence.generation()) {
+            throw changedMeanwhile("table " + table.qualifiedName());
+        }
+        next.add(table.atGeneration(table.generation() + 2));
+    }
+
+    private void create(ViewDef view) {
+        if (next.views.ofRelation(view.relation()) != null) {
+            return;
+        }
+        next.requireOwnSchema(view.qualifiedName().schema());
+        next.requireFree(view.qualifiedName());
+        formerNames.take(view.relation(), view.qualifiedName(), view.name().equals(view.storedName()));
+        requireTables(view);
+        // A view that it reads may have been replaced since it was bound.
+        Plan plan = Rebinding.of(view, next.views::require);
+        // Or be new too, and have got other sources that way. Earlier releases missed that, and their changes may be
+        // replayed.
+        boolean isAsBound = plan.equals(view.plan())
+                && (view.hasLaxRules()
+                        || plan.find(Plan.ViewScan.class).isEmpty()
+                        || next.sourcesOf(plan).equals(view.sources()));
+        ViewDef bound = isAsBound ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
+        next.views.put(bound.reading(next.views::require));
+    }
+
+    private void create(IndexDef index) {
+        if (!next.indexes.containsKey(index.id())) {
+            next.requireFree(next.nameOf(index));
+            if (!isIndexable(index)) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access because the view of index " + index.name() + " changed meanwhile");
+            }
+            next.indexes.put(index.id(), index);
+        }
+    }
+
+    private boolean isIndexable(IndexDef index) {
+        return next.viewOfRelation(index.relation()).filter(index::fits).isPresent()
+                || next.replacements.requested().stream().anyMatch(index::fits);
+    }
+
+    private void replace(CatalogChange.Replacing step) {
+        switch (step) {
+            case CatalogChange.RenewView(CatalogChange.Replanned(long predecessor, ViewDef view)) -> {
+                if (next.views.withId(predecessor) == null
+                        || next.replacements.draftOf(view).isPresent()) {
+                    throw changedMeanwhile("materialized view " + view.name());
+                }
+                requireTables(view);
+                next.replacements.request(view, -view.id());
+            }
+            case CatalogChange.ReplaceView(ViewDef view) -> {
+                requireTables(view);
+                next.replacements.request(view, next.version());
+                changed.add(view.relation());
+            }
+            case CatalogChange.ReplaceAllOrNone _ -> next.replacements.tie(next.version());
+            case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
+            case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(List.of(drafts));
+            case CatalogChange.CloseSwitches(List<List<Long>> switches) -> next.replacements.close(switches);
+            case CatalogChange.SwitchViews change -> next.replacements.complete(change, this::raiseVersion);
+            case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(id);
+        }
+    }
+
+    private void drop(TableDef table) {
+        refuseIfRead(table.id(), "table " + table.qualifiedName());
+        next.replacements.forgetReadersOf(table.id());
+        changed.add(next.relationOf(table));
+        next.remove(table);
+    }
+
+    private void drop(ViewDef view) {
+        refuseIfRead(view.id(), "materialized view " + view.name());
+        next.replacements.dropped(view);
+        changed.add(view.relation());
+        formerNames.leave(view.qualifiedName(), view.name().equals(view.storedName()));
+        next.views.remove(view.relation());
+        // It may be made again in this batch.
+        raiseVersion(view.relation());
+    }
+
+    private void drop(InlinedDef definition) {
+        if (definition instanceof InlinedDef.PlainView) {
+            formerNames.leave(definition.name(), false);
+        }
+        next.removeInlined(definition.id());
+        changed.add(definition.id());
+    }
+
+    private void dropSchema(CatalogObject schema) {
+        List<CatalogObject> members = next.objectsIn(schema.name());
+        if (!members.isEmpty()) {
+            throw dependedOn(schema.toString(), members.getFirst().toString());
+        }
+        next.removeSchema(schema.id());
+    }
+
+    private void define(InlinedDef definition) {
+        InlinedDef present = next.inlined(definition.id()).orElse(null);
+        if (present != null) {
+            raiseVersion(present.id());
+            formerNames.divide(present.id());
+        } else if (definition instanceof InlinedDef.Function function) {
+            next.requireFree(function.name(), function.signature());
+        } else {
+            next.requireFree(definition.name());
+            formerNames.take(definition.id(), definition.name(), false);
+        }
+        next.requireOwnSchema(definition.name().schema());
+        next.add(present == null ? definition : definition.with(present.name(), definition.query()));
+        // A backup has no premises. It may have a view that a replacement which was given up has left without a column.
+        if (present != null || hasPremises) {
+            changed.add(definition.id());
+        }
+    }
+
+    private void requireTables(ViewDef view) {
+        for (Plan.TableScan scan : view.plan().find(Plan.TableScan.class)) {
+            TableDef bound = scan.table();
+            for (int place : next.table(bound.id())
+                    .orElseThrow(() -> missing(bound.qualifiedName()))
+                    .dropped()) {
+                if (ColumnUse.reads(view.guardedPlan(), bound.id(), place)) {
+                    throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(bound, place) + " has been dropped");
+                }
+            }
+        }
+        if (new FollowedTables(next).isStale(view.guardedPlan())) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "a table of materialized view " + view.name() + " has been altered meanwhile");
+        }
+    }
+
+    private static String describe(TableDef table, int place) {
+        return "column " + table.columns().get(place).name() + " of table " + table.qualifiedName();
+    }
+
+    private void refuseIfRead(long id, String what) {
+        refuseIfAny(next.views.readersOf(id), what);
+        refuseIfAny(next.replacements.requestsReading(id), what);
+    }
+
+    /** A definition that is switching can't be given up, and is about to be one that a cascade drops. */
+    private void refuseIfAny(Collection<ViewDef> dependents, String what) {
+        if (!dependents.isEmpty()) {
+            ViewDef first = dependents.iterator().next();
+            boolean isSwitching = next.replacements.isPending(first.id())
+                    && next.replacements
+                            .draftOf(first)
+                            .filter(next.replacements::isClosing)
+                            .isPresent();
+            throw isSwitching || knowsDependents
+                    ? changedMeanwhile("materialized view " + first.name())
+                    : dependedOn(what, first);
+        }
+    }
+
+    private SqlException dependedOn(String what, String dependent) {
+        return knowsDependents
+                ? changedMeanwhile(dependent)
+                : new SqlException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop " + what + " because " + dependent + " depends on it");
+    }
+
+    static SqlException dependedOn(String what, ViewDef dependent) {
+        return new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop " + what + " because materialized view " + dependent.name() + " depends on it");
+    }
+
+    static SqlException duplicate(String name) {
+        return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
+
+    static SqlException missing(String name) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+}

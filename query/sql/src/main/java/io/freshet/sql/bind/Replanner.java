@@ -1,0 +1,358 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
+import io.freshet.plan.FollowedTables;
+import io.freshet.plan.Plan;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Reference;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Plans views again after an upgrade, or after PostgreSQL has changed the tables under them. A view that can't be planned gets a definition
+ * that only fails, with the same columns, and is tried again at the next change.
+ */
+public final class Replanner {
+    private static final String FOR_POSTGRES = "can't follow a change in PostgreSQL";
+
+    private final Catalog catalog;
+    private final Predicate<ViewDef> isDue;
+    private final String trouble;
+    private final Consumer<ViewDef> check;
+    private final LongSupplier newIds;
+    private final Map<Long, ViewDef> next = new LinkedHashMap<>();
+    private final Set<Long> planning = new HashSet<>();
+
+    /** The new definitions that would order by a column that is gone. That must not decide between the readings of a view. */
+    private final Map<Long, SqlException> lostOrders = new HashMap<>();
+
+    private Set<Long> lost = Set.of();
+    private UnaryOperator<ViewDef> mend = UnaryOperator.identity();
+
+    /**
+     * @param trouble what is said of a view that can't be planned
+     * @param check throws for a definition that is of no use
+     */
+    private Replanner(
+            Catalog catalog, Predicate<ViewDef> isDue, String trouble, Consumer<ViewDef> check, LongSupplier newIds) {
+        this.catalog = catalog;
+        this.isDue = isDue;
+        this.trouble = trouble;
+        this.check = check;
+        this.newIds = newIds;
+    }
+
+    /**
+     * The change that gives a PostgreSQL source these tables, and plans again the views that they no longer suit.
+     *
+     * @param lost the identities of tables, columns and labels that can't be told from others
+     */
+    public static CatalogChange.FollowTables follow(
+            Catalog catalog,
+            PostgresSourceDef source,
+            long revision,
+            List<TableDef> tables,
+            Set<Long> lost,
+            LongSupplier newIds) {
+        return new CatalogChange.FollowTables(
+                source.id(),
+                revision,
+                tables,
+                replan(catalog.withTables(source.name(), tables, lost), source.name(), lost, newIds),
+                lost.stream().sorted().toList());
+    }
+
+    /**
+     * The new definitions of those of a source's views that need one.
+     *
+     * @param catalog has the new tables, and still the old views
+     * @param lost the identities of tables, columns and labels that can't be told from others. Their views fail until they are replaced.
+     */
+    public static List<CatalogChange.Replanned> replan(
+            Catalog catalog, String source, Set<Long> lost, LongSupplier newIds) {
+        FollowedTables tables = new FollowedTables(catalog);
+        KnownEnums enums = new KnownEnums(catalog);
+        Predicate<ViewDef> isStale = view -> view.sources().contains(source)
+                && (view.failure() != null
+                        || tables.isStale(view.plan())
+                        || tables.hasOtherConventions(view)
+                        || enums.hasChangedCast(view)
+                        || (!lost.isEmpty()
+                                && view.meanings().stream()
+                                        .anyMatch(written ->
+                                                view.without(written, lost).lost() != null)));
+        // A frozen view has been planned again already. If any view is, they all are, since they may read each other.
+        Predicate<ViewDef> isFrozen = view -> catalog.replacements().isFrozen(view.id());
+        if (catalog.views().stream()
+                .map(view -> catalog.replacements()
+                        .draftOf(view)
+                        .filter(_ -> isFrozen.test(view))
+                        .orElse(view))
+                .noneMatch(isStale)) {
+            return List.of();
+        }
+        Replanner replanner = new Replanner(catalog, isFrozen.or(isStale), FOR_POSTGRES, _ -> {}, newIds);
+        replanner.lost = lost;
+        return replanner.changesTo(catalog.views());
+    }
+
+    /**
+     * The new definitions of one of the sets of {@link OutdatedViews}. Every view of another dialect gets one, even if its
+     * plan is the same, since what functions compute is not in the plan.
+     *
+     * @param check throws for a definition that workers can't compute
+     */
+    public static List<CatalogChange.Replanned> renew(
+            Catalog catalog, List<ViewDef> views, Consumer<ViewDef> check, LongSupplier newIds) {
+        Replanner replanner = new Replanner(
+                catalog, view -> !view.isOfThisDialect(), "can't be planned by this release", check, newIds);
+        ViewDef first = views.getFirst();
+        if (!first.isOfThisDialect()) {
+            return replanner.changesTo(views);
+        }
+        if (OutdatedViews.holdsReplacedQueries(first, OutdatedViews.editionsIn(catalog))) {
+            return new Replanner(catalog, view -> view.id() == first.id(), "can't follow what it uses", check, newIds)
+                    .changesTo(catalog.views());
+        }
+        if (new KnownEnums(catalog).hasChangedCast(first)) {
+            Replanner forCasts = new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds);
+            return forCasts.nextOf(first).plan().equals(first.plan()) ? List.of() : forCasts.changesTo(catalog.views());
+        }
+        return replanner.withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
+                .toList();
+    }
+
+    /** New definitions of the views whose plans hold a plain view's or function's query, which this catalog has replaced. */
+    static List<ViewDef> usersOf(long edition, Catalog catalog, LongSupplier newIds) {
+        Replanner replanner = new Replanner(
+                catalog,
+                view -> view.words().editions().contains(edition),
+                "can't follow the new definition",
+                _ -> {},
+                newIds);
+        List<ViewDef> planned = Lists.map(replanner.changesTo(catalog.views()), CatalogChange.Replanned::view);
+        for (ViewDef view : planned) {
+            if (view.failure() != null
+                    && catalog.viewOfRelation(view.relation()).orElseThrow().failure() == null) {
+                throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, view.failure());
+            }
+        }
+        return planned;
+    }
+
+    /** New definitions of the views that can't tell which of a source's tables they read, over those that have the names now. */
+    static List<ViewDef> reattach(Catalog catalog, String source, LongSupplier newIds) {
+        Predicate<Reference> isFound = written -> written.lost() != null
+                && written.schema().equals(source)
+                && written.tableIn(catalog).isPresent();
+        Replanner replanner = new Replanner(
+                catalog,
+                view -> view.failure() != null
+                        && (view.meanings().stream().anyMatch(isFound)
+                                || view.words().inlined().findAny().isPresent()),
+                FOR_POSTGRES,
+                _ -> {},
+                newIds);
+        replanner.mend = view -> view.withMeanings(
+                Lists.map(view.meanings(), written -> isFound.test(written) ? written.reattached() : written));
+        return Lists.map(replanner.changesTo(catalog.views()), CatalogChange.Replanned::view);
+    }
+
+    /** New definitions of the views that use the whole rows of a view whose columns are about to change. */
+    static List<ViewDef> readersOfWholeRows(Catalog catalog, ViewDef replacement, LongSupplier newIds) {
+        ViewDef present = catalog.viewOfRelation(replacement.relation()).orElseThrow();
+        Replanner replanner = new Replanner(catalog, _ -> false, "can't follow", _ -> {}, newIds);
+        catalog.views().forEach(view -> replanner.next.put(view.id(), view.id() == present.id() ? replacement : view));
+        return catalog.views().stream()
+                .filter(view -> !present.columns().equals(replacement.columns())
+                        && view.plan().reads(present.id())
+                        && ColumnUse.usesWholeRows(view.plan()))
+                .flatMap(view -> replanner.following(view, present).stream())
+                .toList();
+    }
+
+    /** A reader that would get other columns itself is left to the catalog, which refuses that. */
+    private Optional<ViewDef> following(ViewDef reader, ViewDef input) {
+        ViewDef planned = plan(reader);
+        if (planned.failure() != null) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot change the columns of materialized view " + input.name() + " because " + planned.failure());
+        }
+        return Optional.of(planned).filter(_ -> planned.columns().equals(reader.columns()));
+    }
+
+    /** The view planned again, if that changes its plan and nothing else. */
+    private Optional<ViewDef> withOtherRows(ViewDef view) {
+        return Optional.of(plan(view))
+                .filter(planned -> planned.failure() == null
+                        && planned.columns().equals(view.columns())
+                        && !planned.plan().equals(view.plan()));
+    }
+
+    private List<CatalogChange.Replanned> changesTo(Collection<ViewDef> views) {
+        return views.stream()
+                .filter(view -> nextOf(view).id() != view.id())
+                .map(view -> new CatalogChange.Replanned(view.id(), nextOf(view)))
+                .toList();
+    }
+
+    private ViewDef nextOf(ViewDef view) {
+        if (!next.containsKey(view.id())) {
+            // What a failed view reads is not in its plan, so nothing has kept that from coming to read the view.
+            if (!planning.add(view.id())) {
+                throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "it would depend on itself");
+            }
+            try {
+                next.put(view.id(), needsPlanning(view) ? plan(mend.apply(lastPlanned(view))) : view);
+            } finally {
+                planning.remove(view.id());
+            }
+        }
+        return next.getOrDefault(view.id(), view);
+    }
+
+    /** Only a frozen view's draft shows what its columns and labels were last called. */
+    private ViewDef lastPlanned(ViewDef view) {
+        return catalog.replacements().isFrozen(view.id())
+                ? catalog.replacements()
+                        .draftOf(view)
+                        .filter(draft -> draft.failure() == null && draft.sql().equals(view.sql()))
+                        .orElse(view)
+                : view;
+    }
+
+    private boolean needsPlanning(ViewDef view) {
+        boolean inputChanged = false;
+        for (Plan.ViewScan scan : view.plan().find(Plan.ViewScan.class)) {
+            ViewDef input = catalog.view(scan.viewId()).orElseThrow();
+            ViewDef coming = nextOf(input);
+            inputChanged |= !coming.columns().equals(input.columns())
+                    || !ColumnDef.labelIds(coming.types()).equals(ColumnDef.labelIds(input.types()));
+        }
+        return inputChanged || isDue.test(view);
+    }
+
+    private ViewDef plan(ViewDef view) {
+        try {
+            view.meanings().forEach(reference -> References.checkKnown(view.without(reference, lost)));
+            ViewDef chosen = LostMeanings.choose(view, definitionsOf(view));
+            SqlException lostOrder = lostOrders.get(chosen.id());
+            if (lostOrder != null) {
+                throw lostOrder;
+            }
+            return chosen;
+        } catch (RuntimeException e) {
+            // Whatever is wrong with one view must not stop its source.
+            String reason = "materialized view " + view.name() + " " + trouble + ": "
+                    + (e instanceof SqlException ? e.getMessage() : e);
+            return reason.equals(view.failure()) && view.isOfThisDialect()
+                    ? view
+                    : view.withMeanings(Lists.map(
+                                    KnownEnums.withLastNames(view),
+                                    reference -> LostMeanings.withoutPlan(view, view.without(reference, lost))))
+                            .failed(newIds.getAsLong(), reason);
+        }
+    }
+
+    /** As a last resort, the subqueries that can't be bound are guessed at. That counts only if it gives the very plan that is stored. */
+    private List<ViewDef> definitionsOf(ViewDef view) {
+        try {
+            return byEachReading(view, _ -> {});
+        } catch (SqlException refusal) {
+            for (SqlType type : DeadBranches.guessesFor(view)) {
+                try {
+                    return byEachReading(view, branches -> branches.guess(type));
+                } catch (RuntimeException _) {
+                    // The next type may be the one that it had.
+                }
+            }
+            throw refusal;
+        }
+    }
+
+    /** Fails only if no reading of its names will do. */
+    private List<ViewDef> byEachReading(ViewDef view, Consumer<DeadBranches> leniency) {
+        Environment environment = new Environment(catalog, SystemObjects.NONE, newIds)
+                .inZone(view.timeZone())
+                .at(Objects.requireNonNullElse(view.writtenAt(), 0L));
+        List<ViewDef> bound = new ArrayList<>();
+        List<SqlException> refusals = new ArrayList<>();
+        for (List<Reference> reading : LostMeanings.readings(view)) {
+            try {
+                List<Reference> meanings = new KnownEnums(catalog)
+                        .withPresentIds(
+                                References.toldApart(reading, view.plan(), catalog),
+                                view.plan(),
+                                view.sources(),
+                                this::nextOf);
+                Databases databases = new Databases(catalog, KnownEnums.in(meanings));
+                bound.add(Context.bind(
+                        environment, List.of(), 0, databases, new Inlining(environment.role(), false), context -> {
+                            leniency.accept(context.deadBranches);
+                            return bind(view, meanings, context, leniency);
+                        }));
+            } catch (SqlException e) {
+                refusals.add(e);
+            }
+        }
+        if (bound.isEmpty()) {
+            throw refusals.getFirst();
+        }
+        return bound;
+    }
+
+    private ViewDef bind(ViewDef view, List<Reference> meanings, Context context, Consumer<DeadBranches> leniency) {
+        References references = new References(context, meanings, this::nextOf, References.Purpose.REPLANNING);
+        ViewDef bound = define(view, references, context);
+        context.deadBranches.requireNoneMissedBy(bound.plan(), view.plan());
+        references.requireNoneMissedBy(bound.plan());
+        check.accept(bound);
+        if (references.lacksColumns() && !bound.plan().find(Plan.Window.class).isEmpty()) {
+            Databases databases = new Databases(catalog, KnownEnums.in(meanings));
+            Context.bind(context.environment, List.of(), 0, databases, context.inlining, again -> {
+                        leniency.accept(again.deadBranches);
+                        References trial = new References(again, meanings, this::nextOf, References.Purpose.TRIAL);
+                        return trial.orderedByAbsent(define(view, trial, again).plan());
+                    })
+                    .ifPresent(error -> lostOrders.put(bound.id(), error));
+        }
+        return view.replanned(bound, KnownEnums.withCasts(references.current(), context.databases.namedEnums()));
+    }
+
+    private static ViewDef define(ViewDef view, References references, Context context) {
+        context.references = references;
+        context.text = new BoundText(view.words());
+        return new DefinitionBinder(context)
+                .query(
+                        Parser.parseStored(view.sql()).query(),
+                        view.sql(),
+                        Lists.map(view.columns(), ColumnDef::name),
+                        context.catalog().rights().ownerOf(view.relation()))
+                .of(view.relation(), view.storedName(), view.qualifiedName());
+    }
+}

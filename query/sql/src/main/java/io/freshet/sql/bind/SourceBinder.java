@@ -1,0 +1,128 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.InlinedQuery;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Premise;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.sql.ast.SourceStatement;
+import io.freshet.sql.bound.Bound;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Checks a statement about a source against the catalog. What it needs of the servers is the gateway's to ask. */
+final class SourceBinder {
+    private final Context context;
+    private final Catalog catalog;
+
+    SourceBinder(Context context) {
+        this.context = context;
+        this.catalog = context.catalog();
+    }
+
+    Bound bind(SourceStatement statement) {
+        new Names(context).requireSuperuser("change a source");
+        String name = statement.name();
+        if (statement.action() instanceof SourceStatement.Create create) {
+            return create(statement, create.ifNotExists());
+        }
+        PostgresSourceDef source = catalog.followed(name).orElse(null);
+        if (source == null) {
+            String missing = "source \"" + name + "\" does not exist";
+            if (catalog.sources().contains(name)) {
+                throw new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE, "source \"" + name + "\" is built in, not a PostgreSQL source");
+            }
+            if (statement.action() instanceof SourceStatement.Drop drop && drop.ifExists()) {
+                return DefinitionBinder.skip(statement.tag(), missing);
+            }
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, missing);
+        }
+        context.readDefinition(source.id(), "source " + name);
+        if (statement.action() instanceof SourceStatement.Reattach) {
+            return reattach(statement);
+        }
+        List<CatalogChange> changes = new ArrayList<>();
+        List<String> notices = new ArrayList<>();
+        if (statement.action() instanceof SourceStatement.Drop drop) {
+            if (drop.cascade()) {
+                Cascade cascade = new Cascade(context);
+                cascade.reach(
+                        view -> view.sources().contains(name),
+                        input -> input.schema().equals(name));
+                cascade.reachDependents();
+                changes.addAll(cascade.changes());
+                notices.addAll(cascade.notices);
+            }
+            changes.add(new CatalogChange.DropSource(source.id()));
+            catalog.apply(changes);
+        }
+        return new Bound.ManageSource(statement, source.id(), context.afterPremises(changes), notices);
+    }
+
+    /** Gives the source's tables the views and grants of the earlier ones whose names they have. */
+    private Bound reattach(SourceStatement statement) {
+        List<CatalogChange> changes = new ArrayList<>();
+        List<String> notices = new ArrayList<>();
+        for (InlinedDef each : catalog.inlined()) {
+            InlinedQuery query = each.query()
+                    .mapReferences(input -> input.schema().equals(statement.name())
+                                    && input.tableIn(catalog).isPresent()
+                            ? input.reattached()
+                            : input);
+            if (!query.equals(each.query())) {
+                context.readDefinition(each.id(), each.name().toString());
+                changes.add(new CatalogChange.DefineInlined(each.with(each.name(), query)));
+                notices.add(catalog.object(each.id()).orElseThrow() + " is reattached");
+            }
+        }
+        for (ViewDef view :
+                Replanner.reattach(catalog.apply(changes), statement.name(), context.environment.newIds())) {
+            changes.add(new DefinitionBinder(context).replanning(view));
+            notices.add(
+                    Objects.requireNonNullElse(view.failure(), "materialized view " + view.name() + " is reattached"));
+        }
+        for (TableDef table : catalog.tablesOf(statement.name())) {
+            Long earlier = table.upstream() == null ? null : table.upstream().namesake();
+            if (earlier == null || catalog.tableOfRelation(earlier).isPresent()) {
+                continue;
+            }
+            for (RoleDef role : catalog.roles().all()) {
+                List<Privilege> held = role.grants().get(earlier);
+                if (held != null) {
+                    changes.add(new CatalogChange.ChangeRole(
+                            new RoleChange.SetPrivileges(role.id(), List.of(catalog.relationOf(table)), held, true)));
+                    notices.add("role " + role.name() + " has its grants on " + table.qualifiedName() + " again");
+                }
+            }
+        }
+        return changes.isEmpty()
+                ? DefinitionBinder.skip(statement.tag(), "source \"" + statement.name() + "\" has nothing to reattach")
+                : new DefinitionBinder(context).define(statement.tag(), changes, notices);
+    }
+
+    private Bound create(SourceStatement statement, boolean ifNotExists) {
+        String objection = PostgresSourceDef.objectionTo(statement.name());
+        if (objection != null) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, objection);
+        }
+        if (ifNotExists && catalog.sources().contains(statement.name())) {
+            return DefinitionBinder.skip(statement.tag(), "source \"" + statement.name() + "\" already exists");
+        }
+        catalog.requireNoSource(statement.name());
+        if (ifNotExists) {
+            context.premises.add(new Premise.SchemaMeans(statement.name(), null));
+        }
+        return new Bound.ManageSource(
+                statement, context.environment.newIds().getAsLong(), context.afterPremises(List.of()), List.of());
+    }
+}

@@ -1,0 +1,222 @@
+package io.freshet.sql.print;
+
+import io.freshet.expr.ExprText;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.function.Identifiers;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogObject;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.CreationOrder;
+import io.freshet.plan.IndexDef;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.ObjectKind;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Property;
+import io.freshet.plan.QualifiedName;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import io.freshet.sql.rel.Lists;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a catalog as the statements that make it again, in a cluster with the same built-in sources. They hold no password. */
+public final class Export {
+    private static final String UTC = "UTC";
+
+    private final Catalog catalog;
+    private final List<String> statements = new ArrayList<>();
+    private String zone = "";
+
+    private Export(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Each ends with its semicolon. */
+    public static List<String> of(Catalog catalog) {
+        Export export = new Export(catalog);
+        export.useZone(null);
+        export.writeRoles();
+        catalog.followed().forEach(export::write);
+        catalog.schemas().stream()
+                .filter(name ->
+                        catalog.schemaNamed(name).filter(catalog::isMade).isPresent())
+                .forEach(name -> export.add("CREATE SCHEMA " + Identifiers.quote(name)));
+        catalog.tables().stream()
+                .filter(table -> catalog.followed(table.source()).isEmpty())
+                .forEach(export::write);
+        for (long id : CreationOrder.of(catalog)) {
+            catalog.viewOfRelation(id).ifPresent(export::write);
+            catalog.inlined(id).ifPresent(export::write);
+        }
+        catalog.roles().all().forEach(export::writeGrants);
+        catalog.properties(Property.class).filter(Property::isDeclared).forEach(export::write);
+        return export.statements;
+    }
+
+    private void add(String statement) {
+        statements.add(statement + ";");
+    }
+
+    private void useZone(@Nullable String wanted) {
+        if (!zone.equals(Objects.requireNonNullElse(wanted, UTC))) {
+            zone = Objects.requireNonNullElse(wanted, UTC);
+            add("SET TimeZone = " + literal(zone));
+        }
+    }
+
+    private void writeRoles() {
+        for (RoleDef role : catalog.roles().all()) {
+            if (Roles.INITIAL.find(role.id()).isEmpty()) {
+                add("CREATE ROLE " + role(role.id()) + (role.login() ? " LOGIN" : "")
+                        + (role.superuser() ? " SUPERUSER" : ""));
+            }
+        }
+        for (RoleDef role : catalog.roles().all()) {
+            role.groups().stream()
+                    .filter(group -> catalog.roles().find(group).isPresent())
+                    .forEach(group -> add("GRANT " + role(group) + " TO " + role(role.id())));
+        }
+    }
+
+    /** In the order of their texts, since ids are random, and two exports should differ only where their catalogs do. */
+    private void writeGrants(RoleDef role) {
+        role.grants().entrySet().stream()
+                .flatMap(grant -> catalog.object(grant.getKey()).stream()
+                        .map(object ->
+                                "GRANT " + String.join(", ", Lists.map(grant.getValue(), Privilege::name)) + " ON "
+                                        + (object.schema() != null
+                                                ? ""
+                                                : object.kind() == ObjectKind.DATABASE ? "DATABASE " : "SCHEMA ")
+                                        + object.quoted() + " TO " + role(role.id())))
+                .sorted()
+                .forEach(this::add);
+    }
+
+    private void write(PostgresSourceDef source) {
+        List<String> options = new ArrayList<>();
+        source.servers()
+                .forEach(server -> options.add((options.isEmpty() ? "primary " : "standby ") + literal(url(server))));
+        options.add("publication " + literal(source.publication()));
+        add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM POSTGRES " + list(options));
+    }
+
+    private void write(TableDef table) {
+        List<String> parts = new ArrayList<>(Lists.map(table.visibleColumns(), Export::column));
+        parts.add((table.keyName() == null ? "" : "CONSTRAINT " + Identifiers.quote(table.keyName()) + " ")
+                + "PRIMARY KEY "
+                + list(Lists.map(
+                        table.primaryKey(),
+                        place -> Identifiers.quote(table.columns().get(place).name()))));
+        add("CREATE TABLE " + new QualifiedName(table.source(), table.name()).quoted() + " " + list(parts));
+    }
+
+    private void write(ViewDef view) {
+        useZone(view.timeZone());
+        add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted() + " AS\n" + QueryText.of(view, catalog));
+        for (IndexDef index : catalog.indexesOf(view)) {
+            add("CREATE INDEX " + Identifiers.quote(index.name()) + " ON "
+                    + view.qualifiedName().quoted() + " " + list(Lists.map(index.keys(), IndexDef.Key::toSql)));
+        }
+    }
+
+    private void write(InlinedDef definition) {
+        useZone(definition.query().timeZone());
+        String query = QueryText.of(definition, catalog);
+        if (definition instanceof InlinedDef.Function function) {
+            // Its body may qualify its parameters by the name that it had.
+            QualifiedName first = query.toLowerCase(Locale.ROOT)
+                            .contains(Identifiers.quote(function.writtenName()).toLowerCase(Locale.ROOT) + ".")
+                    ? new QualifiedName(function.name().schema(), function.writtenName())
+                    : function.name();
+            add("CREATE FUNCTION " + first.quoted() + function.header()
+                    + (function.quoted() ? " AS\n" + literal(query) : "\nBEGIN ATOMIC " + query + "; END"));
+            if (!first.equals(function.name())) {
+                add("ALTER FUNCTION " + first.quoted() + list(Lists.map(function.signature(), SqlType::toString))
+                        + " RENAME TO " + Identifiers.quote(function.name().name()));
+            }
+        } else {
+            add("CREATE VIEW " + definition.name().quoted() + (definition.asInvoker() ? " WITH (security_invoker)" : "")
+                    + " AS\n" + query);
+        }
+    }
+
+    private void write(Property property) {
+        CatalogObject object = catalog.object(property.object()).orElseThrow();
+        String target = object.kind().keywords() + " " + object.quoted()
+                + (catalog.inlined(object.id()).orElse(null) instanceof InlinedDef.Function function
+                        ? list(Lists.map(function.signature(), SqlType::toString))
+                        : "");
+        switch (property) {
+            case Property.Owner owner
+            when owner.role() != Roles.FIRST_USER.id() -> add("ALTER " + target + " OWNER TO " + role(owner.role()));
+            case Property.Comment comment ->
+                add("COMMENT ON "
+                        + (comment.column().isEmpty()
+                                ? target
+                                : "COLUMN " + object.quoted() + "." + Identifiers.quote(comment.column()))
+                        + " IS " + literal(comment.text()));
+            case Property.Setting setting ->
+                add("ALTER " + target + " SET "
+                        + String.join(".", Lists.map(List.of(setting.name().split("\\.", -1)), Identifiers::quote))
+                        + " = "
+                        + (setting.name().equals("search_path")
+                                ? setting.value().replaceAll("(?<=^|, )\"\"(?=,|$)", "''")
+                                : literal(setting.value())));
+            case Property.DefaultGrant rule ->
+                add("ALTER DEFAULT PRIVILEGES FOR " + target
+                        + catalog.object(rule.scope())
+                                .filter(scope -> scope.kind() != ObjectKind.DATABASE)
+                                .map(schema -> " IN SCHEMA " + schema.quoted())
+                                .orElse("")
+                        + " GRANT " + rule.privilege() + " ON TABLES TO " + role(rule.grantee()));
+            default -> {}
+        }
+    }
+
+    private String role(long id) {
+        return id == Roles.PUBLIC.id()
+                ? "PUBLIC"
+                : Identifiers.quote(catalog.roles().find(id).orElseThrow().name());
+    }
+
+    private static String column(ColumnDef column) {
+        SqlType type = column.type();
+        return Identifiers.quote(column.name()) + " " + type
+                + (type.scalar().collated() == null
+                        ? ""
+                        : " COLLATE " + Identifiers.quote(type.collation().name()))
+                + (column.notNull() ? " NOT NULL" : "")
+                + (column.defaultValue() == null ? "" : " DEFAULT (" + ExprText.exact(column.defaultValue()) + ")");
+    }
+
+    private static String url(PostgresSourceDef.Server server) {
+        List<String> parameters = new TreeMap<>(server.parameters())
+                .entrySet().stream()
+                        .filter(each -> !each.getKey().contains("password"))
+                        .map(each -> each.getKey() + "=" + encode(each.getValue()))
+                        .toList();
+        return "postgres://" + encode(server.user()) + "@" + server + "/" + encode(server.database())
+                + (parameters.isEmpty() ? "" : "?" + String.join("&", parameters));
+    }
+
+    private static String encode(String part) {
+        return URLEncoder.encode(part, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    private static String list(List<String> items) {
+        return "(" + String.join(", ", items) + ")";
+    }
+
+    private static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}

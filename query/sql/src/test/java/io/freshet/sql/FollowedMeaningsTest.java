@@ -1,0 +1,210 @@
+package io.freshet.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.expr.Collation;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.locale.Collations;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
+import io.freshet.plan.Plan;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.bind.OutdatedViews;
+import io.freshet.sql.bind.Replanner;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view means what it meant while its database's enums and conventions change. */
+class FollowedMeaningsTest {
+    private static final List<String> LABELS = List.of("new", "paid");
+
+    private final AtomicLong ids = new AtomicLong(100);
+    private Catalog catalog = Catalog.empty(List.of("s"))
+            .apply(new CatalogChange.CreateSource(new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0)));
+
+    @BeforeEach
+    void followATable() {
+        follow(LABELS, 1, null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k FROM shop.orders WHERE state = '%s'",
+                "SELECT k, '%s'::state::text FROM shop.orders",
+                "SELECT k FROM orders WHERE state = '%s'"
+            })
+    void aLabelIsFollowedThroughRenamingsAndNewIds(String query) {
+        create("orders", "SELECT * FROM shop.orders");
+        create("v", query.formatted("paid"));
+
+        follow(List.of("paid", "settled"), 1, null);
+        follow(List.of("paid", "settled"), 11, null);
+        follow(List.of("paid", "done"), 11, null);
+
+        assertThat(planOf("v")).isEqualTo(bind("w", query.formatted("done")).plan());
+    }
+
+    @Test
+    void aRenamingIsRememberedWhileAnotherTableStillHasTheOldType() {
+        List<String> swapped = List.of("paid", "settled");
+        create("v", "SELECT k FROM shop.orders WHERE state = 'paid'");
+        follow(swapped, 1, null);
+
+        follow(List.of(table(10, "orders", swapped, 11, null), table(20, "refunds", swapped, 1, null)));
+
+        assertThat(planOf("v"))
+                .isEqualTo(bind("w", "SELECT k FROM shop.orders WHERE state = 'settled'")
+                        .plan());
+    }
+
+    @Test
+    void aRenamingIsRememberedWhileTheViewFails() {
+        List<String> swapped = List.of("paid", "settled");
+        create("v", "SELECT k FROM shop.orders WHERE state = 'paid'");
+        follow(swapped, 1, null);
+
+        follow(List.of());
+        follow(swapped, 11, null);
+
+        assertThat(planOf("v"))
+                .isEqualTo(bind("w", "SELECT k FROM shop.orders WHERE state = 'settled'")
+                        .plan());
+    }
+
+    @Test
+    void aViewThatOnlyNamesAnEnumGetsItsNewLabel() {
+        String query = "SELECT k, cardinality(enum_range(NULL::state)) FROM shop.orders";
+        create("v", query);
+        create("apart", "SELECT cardinality(enum_range(NULL::state))");
+
+        follow(List.of("new", "paid", "lost"), 1, null);
+
+        assertThat(planOf("v")).isEqualTo(bind("w", query).plan());
+        assertThat(OutdatedViews.in(catalog))
+                .singleElement()
+                .satisfies(apart -> assertThat(Replanner.renew(catalog, apart, _ -> {}, ids::incrementAndGet))
+                        .singleElement()
+                        .satisfies(renewed -> assertThat(renewed.view().plan())
+                                .isEqualTo(bind("w", "SELECT 3").plan())));
+    }
+
+    @Test
+    void viewsAtAnyDepthTakeTheDatabasesNewCollation() {
+        create("keys", "SELECT k FROM shop.orders");
+        create("v", "SELECT min(k::text) FROM keys");
+        Collation english = Collations.named("en-x-icu").orElseThrow();
+
+        follow(LABELS, 1, english);
+
+        assertThat(planOf("v").types().getFirst().collation()).isEqualTo(english);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_jsonb(o) FROM shop.orders o WHERE k > 0",
+                "SELECT json_agg(o) FROM shop.orders p JOIN shop.orders o ON o.k = p.k + 1"
+            })
+    void aWholeRowLosesADroppedColumn(String query) {
+        create("v", query);
+
+        dropState();
+
+        assertThat(catalog.view("v").orElseThrow().failure()).isNull();
+        assertThat(ColumnUse.ofScans(planOf("v")).values()).allMatch(places -> places.get(0) && !places.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_jsonb(o), state FROM shop.orders o",
+                "SELECT to_jsonb(o) FROM shop.orders o WHERE state IS NULL",
+                "SELECT to_jsonb(o) FROM shop.orders o ORDER BY state LIMIT 1",
+                "SELECT json_agg(o), count(state) FROM shop.orders o",
+                "SELECT json_agg(o) FROM shop.orders o GROUP BY state",
+                "SELECT to_jsonb(o) FROM shop.orders o JOIN shop.orders p USING (state)",
+                "SELECT to_jsonb(o) FROM (SELECT * FROM shop.orders) o",
+                "WITH w AS (SELECT state FROM shop.orders) SELECT * FROM w"
+            })
+    void aViewThatAlsoTakesTheColumnItselfFails(String query) {
+        create("v", query);
+
+        dropState();
+
+        assertThat(catalog.view("v").orElseThrow().failure()).contains("column state of shop.orders has been dropped");
+    }
+
+    private void dropState() {
+        follow(List.of(catalog.table(10).orElseThrow().withoutColumn(1)));
+    }
+
+    private void follow(List<String> labels, long firstId, @Nullable Collation collation) {
+        follow(List.of(table(10, "orders", labels, firstId, collation)));
+    }
+
+    private static TableDef table(
+            long id, String name, List<String> labels, long firstId, @Nullable Collation collation) {
+        SqlType state = SqlType.of(TypeKind.ENUM)
+                .withDetail(new TypeDetail.Enumeration(
+                        "public",
+                        "state",
+                        labels,
+                        LongStream.range(firstId, firstId + labels.size())
+                                .boxed()
+                                .toList()));
+        return new TableDef(
+                        id,
+                        "shop",
+                        name,
+                        List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("state", state)),
+                        List.of(0))
+                .with(new Upstream(id, List.of(1L, 2L), 0, 0, false, Upstream.Heirs.NONE, collation, null));
+    }
+
+    /** Gives the source these tables, and switches the views that this plans again. */
+    private void follow(List<TableDef> tables) {
+        List<CatalogChange.Replanned> views =
+                Replanner.replan(catalog.withTables("shop", tables), "shop", Set.of(), ids::incrementAndGet);
+        catalog = catalog.apply(new CatalogChange.FollowTables(1, ids.incrementAndGet(), tables, views));
+        catalog = catalog.apply(new CatalogChange.SwitchViews(
+                ids.incrementAndGet(),
+                catalog.replacements().drafts().stream().collect(Collectors.toMap(ViewDef::id, _ -> Frontier.EMPTY))));
+    }
+
+    private Plan planOf(String view) {
+        return catalog.view(view).orElseThrow().plan();
+    }
+
+    private void create(String name, String query) {
+        catalog = catalog.apply(new CatalogChange.CreateView(bind(name, query)));
+    }
+
+    private ViewDef bind(String name, String query) {
+        Parsed parsed =
+                Sql.parse("CREATE MATERIALIZED VIEW " + name + " AS " + query).getFirst();
+        Bound bound = Sql.bind(parsed, new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet), List.of())
+                .statement();
+        return ((CatalogChange.CreateView) ((Bound.Define) bound).changes().getFirst()).view();
+    }
+}

@@ -1,0 +1,130 @@
+package io.freshet.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.print.Export;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Views and functions that use each other: their export, and their limits. */
+class StoredQueriesTest {
+    private final AtomicLong ids = new AtomicLong(100);
+
+    @Test
+    void anExportMakesTheSameDefinitionsAgain() {
+        Catalog original = run("""
+                CREATE USER "An'a" PASSWORD 'a secret'; CREATE ROLE crew; GRANT crew TO "An'a";
+                CREATE SCHEMA "Te.am" AUTHORIZATION crew; GRANT CREATE ON SCHEMA public, s TO crew; GRANT CREATE ON DATABASE freshet TO crew;
+                CREATE TABLE s.t (id int CONSTRAINT k PRIMARY KEY, at timestamptz NOT NULL DEFAULT now() + interval '1 day',
+                    day date DEFAULT current_date, name varchar(5) DEFAULT 'a''b', kg numeric(8, 2) DEFAULT -1.5, big bigint DEFAULT 5);
+                CREATE FUNCTION "Te.am".f(n int, m int DEFAULT 2) RETURNS text STRICT LANGUAGE sql RETURN (n * m) || 'x';
+                CREATE MATERIALIZED VIEW stars AS SELECT * FROM s.t JOIN (SELECT 1 AS one) o ON t.id = one;
+                CREATE MATERIALIZED VIEW counted (who, total) AS SELECT name, count(*) FROM s.t GROUP BY 1;
+                CREATE INDEX ON counted (total DESC, who NULLS FIRST);
+                CREATE VIEW "Te.am".plain WITH (security_invoker) AS SELECT counted.who, "Te.am".f(total::int) FROM"counted"WHERE total > 1;
+                CREATE MATERIALIZED VIEW top AS TABLE "Te.am".plain;
+                SET TimeZone = 'Asia/Tokyo'; CREATE MATERIALIZED VIEW days AS SELECT at::date FROM s.t; SET TimeZone = 'UTC';
+                ALTER TABLE s.t ADD later int;
+                ALTER MATERIALIZED VIEW counted RENAME TO "select"; ALTER FUNCTION "Te.am".f RENAME TO g; ALTER VIEW "Te.am".plain SET SCHEMA s;
+                CREATE VIEW counted AS SELECT 0 AS nothing;
+                GRANT SELECT, INSERT ON s.t TO PUBLIC; ALTER MATERIALIZED VIEW top OWNER TO crew; COMMENT ON COLUMN top.who IS 'it''s';
+                COMMENT ON FUNCTION "Te.am".g IS 'doubles'; ALTER ROLE crew SET search_path = "Te.am", public;
+                ALTER DATABASE freshet SET app.x = 'y'; ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO crew""");
+        String exported = String.join("\n", Export.of(original));
+        Catalog copy = run(exported);
+
+        assertThat(exported)
+                .doesNotContain("secret", "SCRAM")
+                .contains("OWNER TO crew", "'doubles'", "app.x", "DEFAULT PRIVILEGES", "GRANT crew");
+        assertThat(Export.of(copy)).isEqualTo(Export.of(original));
+        assertThat(copy.table("s", "t").orElseThrow().columns())
+                .isEqualTo(original.table("s", "t").orElseThrow().columns());
+        for (ViewDef view : original.views()) {
+            ViewDef again = copy.view(view.name()).orElseThrow();
+            assertThat(again.columns()).isEqualTo(view.columns());
+            assertThat(again.timeZone()).isEqualTo(view.timeZone());
+        }
+        assertThat(copy.view("top")
+                        .orElseThrow()
+                        .plan()
+                        .reads(copy.view("select").orElseThrow().id()))
+                .isTrue();
+    }
+
+    @Test
+    void aSourceIsExportedWithoutItsPasswords() {
+        PostgresSourceDef.Server server = new PostgresSourceDef.Server(
+                "db", 5432, "my shop", "me", "sealed", Map.of("sslmode", "require", "sslpassword", "sealed"));
+        Catalog catalog = Catalog.empty(List.of())
+                .apply(new CatalogChange.CreateSource(new PostgresSourceDef(7, "shop", List.of(server), "p", 0, 0)));
+
+        assertThat(Export.of(catalog))
+                .contains(
+                        "CREATE SOURCE shop FROM POSTGRES (primary 'postgres://me@db:5432/my%20shop?sslmode=require', publication 'p');");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        CREATE VIEW x0 AS SELECT 1 AS a               | CREATE VIEW x%d AS SELECT a + 1 AS a FROM x%d
+        CREATE VIEW x0 AS SELECT 1 AS a               | CREATE VIEW x%d AS TABLE x%2$d UNION ALL TABLE x%2$d
+        CREATE FUNCTION x0(int) RETURNS int RETURN $1 | CREATE FUNCTION x%d(int) RETURNS int RETURN x%d($1 + 1)
+        CREATE FUNCTION x0(int) RETURNS int RETURN $1 | CREATE FUNCTION x%d(int) RETURNS int RETURN x%d($1 + $1)
+        CREATE FUNCTION x0(int) RETURNS int RETURN $1 | CREATE FUNCTION x%d(int) RETURNS int RETURN x%2$d(x%2$d($1))
+        """)
+    @Timeout(60)
+    void definitionsThatGrowWithoutBoundAreRefused(String first, String next) {
+        String script = IntStream.range(0, 300)
+                .mapToObj(i -> next.formatted(i + 1, i))
+                .collect(Collectors.joining(";", first + ";", ""));
+
+        assertThatThrownBy(() -> run(script))
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
+    }
+
+    @Test
+    void onlyAQuotedBodyTakesAnArgumentWithItsOwnCollation() {
+        String view = "; CREATE MATERIALIZED VIEW v AS SELECT f('é' COLLATE unicode)";
+
+        assertThat(run("CREATE FUNCTION f(text) RETURNS text LANGUAGE sql AS 'SELECT upper($1)'" + view)
+                        .views())
+                .hasSize(1);
+        assertThatThrownBy(() -> run("CREATE FUNCTION f(text) RETURNS text RETURN upper($1)" + view))
+                .hasMessageContaining("collation of its own");
+    }
+
+    private Catalog run(String script) {
+        Catalog catalog = Catalog.empty(List.of("s"));
+        String zone = null;
+        for (Parsed parsed : Sql.parse(script)) {
+            if (parsed.statement() instanceof Command.SetSetting set) {
+                zone = "UTC".equals(set.value()) ? null : set.value();
+            } else {
+                Environment environment =
+                        new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet).inZone(zone);
+                catalog = catalog.apply(
+                        ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).guarded());
+            }
+        }
+        return catalog;
+    }
+}

@@ -1,0 +1,230 @@
+package io.freshet.cli.backup;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.backup.BackupFolder.Manifest;
+import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.Placer;
+import io.freshet.cli.machines.Steering;
+import io.freshet.cli.status.Admin;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CreationOrder;
+import io.freshet.plan.Padding;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Property;
+import io.freshet.plan.TableDef;
+import io.freshet.postgres.server.Urls;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.real.Durably;
+import io.freshet.runtime.real.FileTrees;
+import io.freshet.source.Operation;
+import io.freshet.source.SourceWriter;
+import io.freshet.source.TransactionResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
+public final class NewHistory {
+
+    private final WholeBackup backup;
+    private final ClusterConfig original;
+    private final Manifest manifest;
+
+    /** Makes the cluster of this file, and loads the backup into it. */
+    private interface Filling {
+        void fill(ClusterConfig config) throws IOException;
+    }
+
+    public NewHistory(Path from) throws IOException {
+        backup = WholeBackup.open(from);
+        original = backup.config();
+        manifest = backup.manifest();
+    }
+
+    /** The layout of the cluster that the backup was taken from, on this machine. */
+    public Layout layout() {
+        return Layout.of(original);
+    }
+
+    /** Its numbers of nodes, on other machines. */
+    public Blueprint layoutOn(List<Blueprint.Pool> machines, @Nullable Integer port) {
+        Blueprint old = Placer.layoutOf(original);
+        return new Blueprint(
+                machines,
+                original.sources(),
+                old.replicas(),
+                old.shards(),
+                old.workers(),
+                old.gateways(),
+                Objects.requireNonNullElse(port, old.port()));
+    }
+
+    /** Makes the cluster in a new folder of this machine, and leaves it running. */
+    public LocalCluster start(Path dir, Layout layout) throws IOException {
+        build(dir, configOf(layout.nodes()), config -> fillHere(LocalCluster.create(dir, config)));
+        LocalCluster cluster = LocalCluster.open(dir);
+        cluster.up();
+        return cluster;
+    }
+
+    /** Writes the cluster's file in a new folder, and fills the cluster once its machines' agents have started it. Its gateways join last. */
+    public LocalCluster start(Path dir, Blueprint layout, Consumer<String> progress) throws IOException {
+        List<NodeSpec> nodes = Placer.found(layout, List.of()).stream()
+                .filter(node -> node.role() != Role.GATEWAY)
+                .toList();
+        build(dir, configOf(nodes).withLayout(layout), config -> {
+            ClusterFolder.create(dir).found(config);
+            fillElsewhere(LocalCluster.open(dir), progress);
+        });
+        try (Steering steering = new Steering(LocalCluster.open(dir), progress)) {
+            steering.apply(layout);
+        }
+        return LocalCluster.open(dir);
+    }
+
+    private ClusterConfig configOf(List<NodeSpec> nodes) {
+        ClusterConfig fresh = ClusterConfig.of(nodes);
+        return new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes())
+                .withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase());
+    }
+
+    /**
+     * If this fails, no folder is left. If it is interrupted, the folder stays marked as unfinished: no client has got in,
+     * nothing starts it, and the same command begins it afresh.
+     */
+    private void build(Path dir, ClusterConfig config, Filling filling) throws IOException {
+        UnfinishedMark.checkFree(dir);
+        backup.verifyRows();
+        try (UnfinishedMark mark = UnfinishedMark.claim(dir)) {
+            ClusterFolder folder = ClusterFolder.create(dir);
+            clear(folder);
+            try {
+                filling.fill(config);
+            } catch (IOException | RuntimeException e) {
+                clear(folder);
+                FileTrees.delete(dir);
+                throw e;
+            }
+            mark.finish();
+        }
+    }
+
+    private void fillHere(LocalCluster cluster) throws IOException {
+        Thread stop = new Thread(() -> cluster.processes().kill(namesOf(cluster)));
+        Runtime.getRuntime().addShutdownHook(stop);
+        try {
+            cluster.upWithoutGateways();
+            load(cluster.config());
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(stop);
+        }
+    }
+
+    private void fillElsewhere(LocalCluster cluster, Consumer<String> progress) throws IOException {
+        progress.accept("Copy " + cluster.folder().configFile()
+                + " to an empty folder on each machine, and run freshet agent there.");
+        try (Steering steering = new Steering(cluster, progress)) {
+            steering.awaitReady(namesOf(cluster), Map.of());
+        }
+        cluster.awaitServing();
+        progress.accept("Loading the backup");
+        load(cluster.config());
+        Durably.writePrivately(cluster.folder().loadedMark(), new byte[0]);
+    }
+
+    private static List<String> namesOf(LocalCluster cluster) {
+        return cluster.config().nodes().stream().map(NodeSpec::name).toList();
+    }
+
+    private void load(ClusterConfig config) throws IOException {
+        try (Admin admin = new Admin(config)) {
+            for (String source : original.sources()) {
+                load(admin.env(), source);
+            }
+            new CatalogLoad(admin.controller()::restoreCatalog).define(definitions(config));
+        }
+    }
+
+    /** Stops and deletes all that an attempt has made, but for its mark. */
+    private static void clear(ClusterFolder folder) throws IOException {
+        if (Files.exists(folder.configFile())) {
+            LocalCluster.open(folder.root()).down();
+        }
+        try (Stream<Path> entries = Files.list(folder.root())) {
+            for (Path entry : entries.toList()) {
+                if (!entry.equals(folder.unfinishedMark())) {
+                    FileTrees.delete(entry);
+                }
+            }
+        }
+    }
+
+    /**
+     * The microseconds since 1970. They count faster than a source commits, so this is beyond every position of the old history, and of any earlier restore.
+     */
+    private long freshBase() {
+        long last = Arrays.stream(manifest.frontier().positions()).max().orElse(0);
+        long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        require(micros > last, "this machine's clock is behind that of the restore which began the backup's history");
+        return micros;
+    }
+
+    private void load(Env env, String source) throws IOException {
+        List<TableDef> tables = manifest.tablesOf(source);
+        SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env)
+                .join();
+        backup.readRows(source, chunk -> {
+            TableDef table = tables.get(chunk.table());
+            // Added columns' defaults took no room in the rows that were older.
+            Operation rows = new Operation.Load(table, Padding.of(table).strip(chunk.rows()), true);
+            CompletableFuture<TransactionResult> result = new CompletableFuture<>();
+            env.execute(() -> writer.begin().commit(List.of(rows), result::complete));
+            if (result.join() instanceof TransactionResult.Failed failed) {
+                throw new CommandException(
+                        "loading " + source + " failed: " + failed.error().message());
+            }
+        });
+    }
+
+    private List<CatalogChange> definitions(ClusterConfig config) {
+        Catalog catalog = Catalog.of(manifest.catalog()).switched();
+        List<CatalogChange> changes = new ArrayList<>();
+        // A PostgreSQL source has no rows in the backup, and starts with a new snapshot once all else is defined.
+        List<PostgresSourceDef> followed = catalog.followed().stream()
+                .map(source -> Urls.resealed(source, original, config))
+                .toList();
+        followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
+        catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
+        changes.addAll(CreationOrder.changesFor(catalog));
+        catalog.views()
+                .forEach(view ->
+                        catalog.indexesOf(view).forEach(index -> changes.add(new CatalogChange.CreateIndex(index))));
+        catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
+        catalog.properties(Property.class)
+                .filter(Property::isDeclared)
+                .forEach(property -> changes.add(new CatalogChange.SetProperty(property)));
+        followed.forEach(source -> changes.add(new CatalogChange.AlterSource(source)));
+        return changes;
+    }
+}

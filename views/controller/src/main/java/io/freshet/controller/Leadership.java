@@ -1,0 +1,418 @@
+package io.freshet.controller;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.client.WriterLink;
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.ControllerState.Effect;
+import io.freshet.controller.moments.MomentClock;
+import io.freshet.controller.moments.MomentFinder;
+import io.freshet.controller.moments.ScheduleFeeds;
+import io.freshet.controller.moments.VoterClocks;
+import io.freshet.controller.placement.Group;
+import io.freshet.controller.placement.Placement;
+import io.freshet.controller.placement.Planner;
+import io.freshet.controller.placement.Situation;
+import io.freshet.controller.placement.Succession;
+import io.freshet.controller.placement.TableSizes;
+import io.freshet.controller.placement.Workers;
+import io.freshet.controller.protocol.Cadence;
+import io.freshet.controller.protocol.CatalogWrites;
+import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.controller.protocol.ControllerCalls.Reply;
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.source.SourceProbe;
+import io.freshet.store.StoreAdmin;
+import io.freshet.store.ViewRef;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that the controller does for one term of leading: it finds moments, changes the catalog and places work.
+ *
+ * <p>The setting {@code standbys} is how many spare runs each group has. The default is 1.
+ */
+final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final long SERIES_EPOCH_SECONDS =
+            Instant.parse("2025-01-01T00:00:00Z").getEpochSecond();
+    private static final Duration TICK = Duration.ofMillis(50);
+    /** A bigger cluster is reconciled less often, so that doing so never takes much of the leader's loop. */
+    private static final int SIZE_A_TICK = 2500;
+    /** With a standby, a silent worker costs no freshness, so it gets longer to come back. */
+    private static final Duration PATIENCE_WITH_STANDBY = Duration.ofSeconds(3);
+
+    private static final Duration PATIENCE_ALONE = Duration.ofMillis(800);
+
+    private final ReplicatedGroup<Effect> group;
+    private final ControllerState state;
+    private final Map<String, SourceProbe> probes = new TreeMap<>();
+    private final Function<PostgresSourceDef, SourceProbe> followedProbes;
+    private final MomentClock clock;
+    private final MomentFinder finder;
+    private final ScheduleFeeds schedules;
+    private final Workers workers;
+    private final TableSizes sizes;
+    private final DroppedTables droppedTables;
+    private final Planner planner;
+    private final Succession succession = new Succession();
+    private final Dispatcher dispatcher;
+    private final Watchers watchers;
+    private final StoreAdmin stores;
+    private final HistoryWatch histories;
+    private final CatalogDesk desk;
+    private final Admissions admissions;
+    private final Switchovers switchovers;
+    private final ShardMoves moves;
+    private final Env env;
+    private final Timer ticker;
+    private long declaredVersion = -1;
+    private int ticksWaited;
+    private boolean placing;
+
+    Leadership(
+            Env env,
+            ReplicatedGroup<Effect> group,
+            ControllerState state,
+            VoterClocks clocks,
+            LongSupplier tick,
+            ControllerNode.FollowedProbes followed) {
+        this.env = env;
+        this.group = group;
+        this.state = state;
+        this.followedProbes = source -> followed.connect(env, source);
+        for (String name : state.catalog().sources()) {
+            probes.put(
+                    name,
+                    state.catalog().followed(name).map(followedProbes).orElseGet(() -> SourceProbe.connect(env, name)));
+        }
+        int standbys = Math.toIntExact(env.config().get(ClusterSetting.STANDBYS));
+        clock = new MomentClock(clocks, tick, state.moments(), state::isTimeRead);
+        finder = new MomentFinder(
+                env,
+                probes,
+                state.moments(),
+                clock,
+                (frontier, time, at) -> propose(
+                        new Command.AddMoment(frontier, time, at, HistoryWatch.bookmarks(probes, frontier)), _ -> {}));
+        schedules = new ScheduleFeeds(state.moments());
+        workers = new Workers(
+                env.config().names(Role.WORKER).size(),
+                standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE,
+                Cadence.of(env.config()).grace());
+        sizes = new TableSizes(env, probes);
+        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
+        droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
+        planner = new Planner(state.moments(), 1 + standbys, env.random());
+        dispatcher = new Dispatcher(
+                workers, succession, planner.saved(), () -> env.config().epoch());
+        watchers = new Watchers(env, state, finder, clock);
+        stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
+        histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
+        admissions = new Admissions(
+                env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
+
+        moves = new ShardMoves(env, stores);
+        switchovers = new Switchovers(env, state, desk);
+        ticker = env.every(TICK, () -> {
+            workers.tick(TICK);
+            planner.tick(TICK);
+            if (++ticksWaited > size() / SIZE_A_TICK) {
+                admissions.removeDrained(this::hasWork);
+                reconcile(TICK.multipliedBy(ticksWaited));
+                ticksWaited = 0;
+            }
+        });
+        declareViews();
+        // The last leader may have created views and been lost before it had a moment for them.
+        awaitBirth(state.catalog().runningViews(), () -> {});
+    }
+
+    Watchers watchers() {
+        return watchers;
+    }
+
+    ScheduleFeeds schedules() {
+        return schedules;
+    }
+
+    Dispatcher dispatcher() {
+        return dispatcher;
+    }
+
+    void applied(Effect effect) {
+        switch (effect) {
+            case Effect.MomentAdded added -> {
+                // The finder goes first, so that a moment is marked as awaited before it is sent.
+                finder.logged(added.moment());
+                schedules.logged();
+            }
+            case Effect.CatalogChanged changed -> {
+                followSources();
+                watchers.catalogChanged(changed.delta());
+            }
+            case Effect.Placed _ -> {
+                placing = false;
+                dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
+            }
+            case Effect.MembershipSet _ -> watchers.membershipChanged();
+            case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _, Effect.Noted _ -> {}
+        }
+    }
+
+    /** A request that this leadership can't finish goes unanswered. Its session ends, and the client asks again. */
+    void answer(ControllerCalls.Request request, Calls.Responder<Reply> reply) {
+        switch (request) {
+            case ControllerCalls.NewSeries _ -> tell(new Command.NewSeries(firstSeries()), reply);
+            case ControllerCalls.Decide decide -> tell(new Command.Decide(decide.transaction()), reply);
+            case ControllerCalls.ChangeMembership change -> admissions.change(change, reply);
+            case ControllerCalls.GetCatalogVersion _ ->
+                confirmed(() -> reply.accept(
+                        new ControllerCalls.CatalogVersion(state.catalog().version())));
+            case ControllerCalls.GetLoad _ ->
+                reply.accept(new ControllerCalls.Load(groups().stream()
+                        .flatMap(each -> each.members().stream().map(Group.Member::load))
+                        .toList()));
+            case ControllerCalls.FindLateMoment(List<String> sources, long tick) -> {
+                Moment moment = state.moments().latestSince(sources, tick);
+                if (moment != null) {
+                    schedules.markAwaited(moment);
+                }
+                reply.accept(new ControllerCalls.LateMoment(
+                        moment, finder.isBehind(sources, tick), state.catalog().version()));
+            }
+            case ControllerCalls.FindMoment(Frontier frontier) ->
+                reply.accept(new ControllerCalls.FoundMoment(state.moments().lastAt(frontier)));
+            case ControllerCalls.TakeMoment _ -> {
+                long named = state.catalog().version();
+                finder.takeForReader(moment -> {
+                    schedules.markAwaited(moment);
+                    reply.accept(new ControllerCalls.FreshMoment(
+                            moment,
+                            state.catalog().version(),
+                            state.catalog().sources().stream()
+                                    .filter(source -> !moment.frontier().has(source))
+                                    .map(source -> state.moments().latest(List.of(source)))
+                                    .filter(Objects::nonNull)
+                                    .toList(),
+                            named));
+                });
+            }
+        }
+    }
+
+    Link.Listener<CatalogWrites.Change> acceptWriter(WriterLink<CatalogWrites.Reply> link) {
+        return new CatalogWriterSession(
+                link,
+                change -> desk.write(link.writer(), change, reply -> {
+                    if (reply instanceof CatalogWrites.Changed changed) {
+                        whenUsable(
+                                change.changes(),
+                                changed.version(),
+                                unreached -> link.send(
+                                        new CatalogWrites.Changed(changed.id(), changed.version(), unreached)));
+                    } else {
+                        link.send(reply);
+                    }
+                }));
+    }
+
+    void close() {
+        ticker.cancel();
+        finder.close();
+        sizes.close();
+        droppedTables.close();
+        watchers.close();
+        stores.close();
+        histories.close();
+        switchovers.close();
+        probes.values().forEach(SourceProbe::close);
+    }
+
+    /** No one change both drops a source and makes another of its name. */
+    private void followSources() {
+        for (String name : List.copyOf(probes.keySet())) {
+            if (!state.catalog().sources().contains(name)) {
+                finder.drop(name);
+                Check.notNull(probes.remove(name), "the probe").close();
+            }
+        }
+        for (PostgresSourceDef source : state.catalog().followed()) {
+            if (!probes.containsKey(source.name())) {
+                SourceProbe probe = followedProbes.apply(source);
+                probes.put(source.name(), probe);
+                finder.add(source.name(), probe);
+            }
+        }
+    }
+
+    private void tell(Command command, Consumer<Reply> reply) {
+        propose(command, effect -> reply.accept(((Effect.Told) effect).reply()));
+    }
+
+    /** Series start from the time, so that a cluster made from a backup doesn't give out its original's ids again. */
+    private long firstSeries() {
+        return Math.clamp(
+                TimeUnit.MICROSECONDS.toSeconds(env.wallMicros()) - SERIES_EPOCH_SECONDS, 1, Integer.MAX_VALUE / 2);
+    }
+
+    /** Calls back once the client may be told of these changes. */
+    private void whenUsable(List<CatalogChange> changes, long version, Consumer<List<String>> answer) {
+        List<ViewDef> created = changes.stream()
+                .<ViewDef>mapMulti((change, views) -> {
+                    if (change instanceof CatalogChange.CreateView(ViewDef view)) {
+                        // Its sources are not the change's, if a view that it reads was replaced since it was bound.
+                        state.catalog().view(view.id()).ifPresent(views);
+                    } else if (change instanceof CatalogChange.ReplaceView) {
+                        state.catalog().replacements().drafts().forEach(views);
+                    }
+                })
+                .toList();
+        // Whatever the client does next, through any gateway, should meet the change: a revoked grant, a new view.
+        Runnable done = () -> watchers.spread().await(changes, version, answer);
+        if (!created.isEmpty()) {
+            sizes.refresh();
+            awaitBirth(created, done);
+        } else if (clock.isOff() && !state.isTimeRead()) {
+            // The next moment sets the time, which the client's next view may be about to read.
+            finder.takeFresh(_ -> done.run());
+        } else {
+            done.run();
+        }
+    }
+
+    /** Keeps views from being placed until there is a moment that holds every commit made before now. */
+    private void awaitBirth(List<ViewDef> views, Runnable then) {
+        planner.expect(views, clock.tickMicros());
+        finder.takeFresh(_ -> {
+            planner.born(views);
+            then.run();
+        });
+    }
+
+    /** The views and key ranges that a round of reconciling looks at. */
+    private int size() {
+        return state.placement().runs().stream()
+                .mapToInt(run -> run.views().size() + run.workers().size())
+                .sum();
+    }
+
+    private void declareViews() {
+        if (declaredVersion != state.catalog().version()) {
+            declaredVersion = state.catalog().version();
+            stores.declare(
+                    declaredVersion,
+                    state.catalog().runningViews().stream().map(ViewRef::of).toList(),
+                    state.catalog().replacements().closed(),
+                    state.catalog().replacements().frozen());
+        }
+    }
+
+    private void reconcile(Duration elapsed) {
+        declareViews();
+        if (!workers.allCalled()) {
+            return;
+        }
+        List<Group> groups = groups();
+        succession.tick(groups, elapsed);
+        dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
+        watchers.describe(groups);
+        histories.observe(groups);
+        switchovers.advance(groups);
+        admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
+        finder.observeLoad(groups.stream()
+                .mapToLong(Group::stepMicros)
+                .filter(step -> step > 0)
+                .min()
+                .orElse(0));
+        if (placing) {
+            return;
+        }
+        Placement.Change change = planner.plan(new Situation(
+                state.catalog(),
+                groups,
+                state.placement().nextGroup(),
+                workers.live(),
+                workers::capacity,
+                env.config(),
+                sizes.rows()));
+        if (!change.isEmpty()) {
+            change.stopped().forEach(run -> LOG.info("Stopping run {}", run));
+            change.started()
+                    .forEach(run -> LOG.info(
+                            "Starting run {} of group {}: {} views at {} on {}{}",
+                            run.id(),
+                            run.group(),
+                            run.views().size(),
+                            run.start().frontier(),
+                            run.workerNames(),
+                            run.resumes() == null ? "" : ", from a checkpoint"));
+            placing = true;
+            propose(new Command.Place(change), _ -> {});
+        }
+    }
+
+    private boolean hasWork(NodeSpec node) {
+        return switch (node.role()) {
+            case WORKER ->
+                placing
+                        || state.placement().runs().stream()
+                                .anyMatch(run -> run.workerNames().contains(node.name()));
+            case SOURCE -> state.catalog().sources().contains(node.source());
+            case STORE -> env.config().shardMap().shards().contains(node.shard());
+            case CAPTURE, CONTROLLER -> true;
+            case REPLICA, GATEWAY, TOOL -> false;
+        };
+    }
+
+    private List<Group> groups() {
+        return Group.all(state.placement(), state.catalog(), workers);
+    }
+
+    private void confirmLastSeq(LongConsumer seq) {
+        confirmed(() -> seq.accept(state.moments().lastSeq()));
+    }
+
+    private void confirmed(Runnable read) {
+        group.readBarrier(stillLeading -> {
+            if (stillLeading) {
+                read.run();
+            }
+        });
+    }
+
+    private void proposeThen(Command command, Runnable then) {
+        propose(command, _ -> then.run());
+    }
+
+    private void propose(Command command, Consumer<Effect> onApplied) {
+        group.propose(Command.CODEC.encode(command), outcome -> {
+            if (outcome instanceof Outcome.Done<Effect>(Effect effect)) {
+                onApplied.accept(effect);
+            }
+        });
+    }
+}

@@ -1,0 +1,398 @@
+package io.freshet.worker;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.controller.placement.Run;
+import io.freshet.controller.protocol.Schedule;
+import io.freshet.controller.protocol.Watch;
+import io.freshet.controller.protocol.Work;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.Role;
+import io.freshet.store.ViewRef;
+import io.freshet.store.publish.Publisher;
+import io.freshet.store.publish.PublisherStatus;
+import io.freshet.store.publish.RangeOutput;
+import io.freshet.store.rows.RowDigest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What range 0 does for the whole run: it follows the schedule, sets the pace, and publishes every range's output. */
+final class Lead {
+    private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
+
+    /** How many steps may be read and computed ahead of the slowest range. */
+    private static final int WINDOW = 8;
+    /** The same for a run whose steps are slow. Any more would only queue. */
+    private static final int SLOW_WINDOW = 2;
+    /** A run that has no more steps than this left to do is level with the schedule. */
+    private static final int LEVEL = 4;
+    /** How long a standby leaves a moment to the holder. It must outlast a step and the stores' next report of it. */
+    private static final Duration REST = Duration.ofMillis(250);
+
+    /**
+     * The commits just behind a big step have waited longest, and would wait for the whole backlog to be computed. So a holder first
+     * publishes this much of it, which takes less time than the single steps before have gained.
+     */
+    private static final long FIRST_LEAP_MICROS = 600_000;
+
+    /** A standby's step that took longer has waited for its input, as the holder's will have. */
+    private static final Duration PROMPT_STEP = Duration.ofMillis(100);
+
+    private record Pending(Moment moment, boolean awaited, long arrivedNanos) {}
+
+    private final Env env;
+    private final Moment start;
+    private final Publisher publisher;
+    private final LeaderLink<Schedule.Follow, Schedule.Event> schedule;
+    private final Runnable onProgress;
+    private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
+    private final RunPace pace;
+    private final StepLength length;
+    private final ReplayHorizon horizon;
+    private final StandbyPause pause;
+    private final StepProgress progress = new StepProgress();
+    private final Timer announcer;
+    private final Duration interval;
+    private final int ranges;
+    private final Overrun overrun = new Overrun();
+    private final Set<Long> dropped = new TreeSet<>();
+    /** How many steps each slice of the run has yet to deliver, of those released. The fill is the first. */
+    private final int[] owed;
+
+    private Moment scheduled;
+    private long scheduledNanos;
+    private Moment released;
+    private long releasedNanos;
+    private boolean stoodBy;
+    private boolean hasLeapt;
+    private int filledBranches;
+    private Phase phase = Phase.FILLING;
+    private boolean outOfLog;
+    private long rank;
+    private @Nullable Timer alarm;
+    private long alarmNanos;
+
+    Lead(Env env, Run run, List<ViewDef> views, int branches, ReplayHorizon horizon, Runnable onProgress) {
+        this.env = env;
+        this.onProgress = onProgress;
+        this.pace = new RunPace(env);
+        this.interval = env.config().get(ClusterSetting.MOMENTS_INTERVAL);
+        this.length = new StepLength(interval);
+        this.horizon = horizon;
+        this.pause = new StandbyPause(env.nanoTime());
+        this.ranges = run.workers().size();
+        this.released = run.start();
+        this.releasedNanos = env.nanoTime();
+        this.scheduled = run.start();
+        this.scheduledNanos = env.nanoTime();
+        this.owed = IntStream.range(0, branches).map(_ -> 1).toArray();
+        this.publisher =
+                new Publisher(env, run.id(), views.stream().map(ViewRef::of).toList(), owed.length, onProgress);
+        this.start = run.start();
+
+        this.schedule = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Schedule.PROTOCOL, new Follower());
+        this.announcer = env.every(Publisher.ANNOUNCING_PERIOD, this::announce);
+    }
+
+    /** The run goes on from a checkpoint at which its views had these digests. */
+    void resume(Map<Long, RowDigest> digests) {
+        publisher.resume(digests);
+    }
+
+    /** Gives the views' digests once every range has delivered the step to this moment. */
+    void whenComputed(Moment moment, Consumer<Map<Long, RowDigest>> callback) {
+        publisher.whenComputed(moment.seq(), callback);
+    }
+
+    /** The steps that the ranges may now start on. */
+    List<Moment> release() {
+        if (backlog.isEmpty() || !publisher.hasRoom()) {
+            return List.of();
+        }
+        long now = env.nanoTime();
+        long replayedTick = horizon.tickMicros(now);
+        PublisherStatus status = publisher.status();
+        boolean standsBy = rank == 0 && phase == Phase.READY && status.leased() == 0 && !publisher.hasDesertedViews();
+        long furthest = standsBy
+                ? pause.limit(publisher.holdersStep().orElse(null), status.storeVersion(), now)
+                : Long.MAX_VALUE;
+        boolean paced = phase == Phase.READY && pace.isSlow() && leapLimit() == Long.MAX_VALUE;
+        List<Moment> steps = new ArrayList<>();
+        while (!backlog.isEmpty()
+                && mostOwed() + steps.size()
+                        < (paced || length.isLong() || isBehind(replayedTick) ? SLOW_WINDOW : WINDOW)
+                && !waits(standsBy ? restLeft(furthest, replayedTick) : gapLeft(paced))) {
+            long limit = Math.min(furthest, leapLimit());
+            Moment oldest = backlog.getFirst().moment();
+            long endTick = hasLeapt || limit < Long.MAX_VALUE
+                    ? replayedTick
+                    : Math.min(replayedTick, oldest.tickMicros() + FIRST_LEAP_MICROS);
+            Moment next = nextStep(limit, endTick, status.storeVersion());
+            hasLeapt = next.seq() > oldest.seq();
+            pace.stepped();
+            progress.released(released.seq(), next.seq(), now);
+            steps.add(next);
+            released = next;
+            releasedNanos = now;
+            stoodBy = standsBy;
+        }
+        if (owed[0] == 0) {
+            length.begin(now);
+        }
+        if (phase == Phase.CATCHING_UP && length.isLong() && !steps.isEmpty() && hasReleasedAllItMay()) {
+            phase = Phase.READY;
+        }
+        for (int branch = 0; branch < owed.length; branch++) {
+            owed[branch] += steps.size();
+        }
+        return steps;
+    }
+
+    /**
+     * A run with long steps is never level with the schedule, nor with a holder. It is as close as it can get once the steps
+     * in hand reach the last moment, or the last that it may leap to.
+     */
+    private boolean hasReleasedAllItMay() {
+        PublisherStatus status = publisher.status();
+        return status.storeVersion() > start.seq() && status.rebuildReason() == null && !nextIsWithin(leapLimit());
+    }
+
+    private long leapLimit() {
+        return publisher.leapLimit(released.seq());
+    }
+
+    /** Whether more moments could be read than a window holds. A few long leaps then cost less than many short ones. */
+    private boolean isBehind(long replayedTick) {
+        long readable = Math.min(replayedTick, scheduled.tickMicros());
+        return (readable - backlog.getFirst().moment().tickMicros()) * 1000 > WINDOW * interval.toNanos();
+    }
+
+    /** For how much longer the oldest moment is the holder's to publish. That time runs from when its input could be had. */
+    private Duration restLeft(long furthest, long replayedTick) {
+        if (!nextIsWithin(furthest)) {
+            return Publisher.ANNOUNCING_PERIOD;
+        }
+        Pending oldest = backlog.getFirst();
+        long knownMicros = (env.nanoTime() - oldest.arrivedNanos()) / 1000;
+        return REST.minusNanos(1000 * Math.clamp(replayedTick - oldest.moment().tickMicros(), 0, knownMicros));
+    }
+
+    /** How long the next step has yet to wait. Readers' moments in which nothing moved need no steps of their own. */
+    private Duration gapLeft(boolean paced) {
+        // A run that is catching up would never be level while such moments pile up.
+        if (phase == Phase.READY && scheduled.frontier().equals(released.frontier())) {
+            return interval.minusNanos(env.nanoTime() - releasedNanos);
+        }
+        return paced && backlog.stream().noneMatch(Pending::awaited) ? pace.left() : Duration.ZERO;
+    }
+
+    /** Whether any time is left. If so, the run wakes when it is over. */
+    private boolean waits(Duration left) {
+        long until = env.nanoTime() + left.toNanos();
+        if (left.isPositive() && (alarm == null || alarmNanos - until > interval.toNanos())) {
+            if (alarm != null) {
+                alarm.cancel();
+            }
+            alarmNanos = until;
+            alarm = env.schedule(left, () -> {
+                alarm = null;
+                onProgress.run();
+            });
+        }
+        return left.isPositive();
+    }
+
+    private boolean nextIsWithin(long seq) {
+        return !backlog.isEmpty() && backlog.getFirst().moment().seq() <= seq;
+    }
+
+    /**
+     * Takes the next moment, and with it as much of the backlog as is within the limit and before the tick. It doesn't pass a frontier that a
+     * reader awaits, unless the stores already have.
+     */
+    private Moment nextStep(long limit, long endTick, long published) {
+        Pending end = backlog.remove();
+        boolean isAwaited = false;
+        while (nextIsWithin(limit) && backlog.getFirst().moment().tickMicros() < endTick) {
+            Frontier reached = end.moment().frontier();
+            isAwaited |= end.awaited() && end.moment().seq() > published && !reached.equals(released.frontier());
+            if (isAwaited && !reached.equals(backlog.getFirst().moment().frontier())) {
+                break;
+            }
+            end = backlog.remove();
+        }
+        return end.moment();
+    }
+
+    private void announce() {
+        progress.report(publisher::owes, env.nanoTime())
+                .ifPresent(step -> publisher.announce(step.from(), step.to(), step.late()));
+    }
+
+    void deliver(int branch, RangeOutput piece) {
+        for (long view : piece.evicted()) {
+            if (dropped.add(view)) {
+                LOG.warn(
+                        "View {} leaves its group. Unless it was dropped, it took too long in one step, or a join of its gave too many rows (worker.join_rows)",
+                        view);
+                publisher.drop(view);
+            }
+        }
+        if (piece.last() && branch == 0) {
+            publisher.setHolderOverdue(stoodBy && env.nanoTime() - releasedNanos < PROMPT_STEP.toNanos());
+        }
+        publisher.offer(branch, piece);
+        if (piece.last()) {
+            int most = mostOwed();
+            owed[branch]--;
+            if (mostOwed() < most) {
+                progress.computed(piece.moment().seq(), env.nanoTime());
+            }
+            if (branch == 0) {
+                if (phase == Phase.FILLING) {
+                    length.begin(env.nanoTime());
+                } else {
+                    length.end(env.nanoTime());
+                }
+                long unreadMicros = (env.nanoTime() - scheduledNanos) / 1000;
+                overrun.stepFinished(
+                        env.nanoTime(),
+                        unreadMicros + scheduled.tickMicros() - piece.moment().tickMicros());
+            }
+            if (piece.moment().seq() == start.seq() && ++filledBranches == owed.length) {
+                phase = Phase.CATCHING_UP;
+            }
+        }
+    }
+
+    void onInputTaken(StepInput.Portion portion) {
+        progress.inputTaken(portion.moment().seq(), ranges * portion.rows(), env.nanoTime());
+        overrun.inputTaken(env.nanoTime());
+    }
+
+    void observeSteps(Duration usual) {
+        pace.observe(usual);
+    }
+
+    void setStanding(Work.Standing standing) {
+        standing.dropped().stream().filter(dropped::add).forEach(publisher::drop);
+        if (standing.rank() != rank) {
+            rank = standing.rank();
+            if (rank > 0) {
+                publisher.prefer(rank);
+            } else {
+                publisher.standBy();
+            }
+            onProgress.run();
+        }
+    }
+
+    Phase phase() {
+        if (phase == Phase.CATCHING_UP
+                && pending() <= LEVEL
+                && publisher.status().caughtUp()) {
+            phase = Phase.READY;
+        }
+        return phase;
+    }
+
+    /** How many of the scheduled steps some range has yet to deliver. */
+    private int pending() {
+        return backlog.size() + mostOwed();
+    }
+
+    /** The views that it no longer publishes. */
+    List<Long> dropped() {
+        dropped.addAll(publisher.evicted());
+        return List.copyOf(dropped);
+    }
+
+    /** Whether readers wait for its output, rather than for another run's. */
+    boolean isUrgent() {
+        return rank > 0 || publisher.status().leased() > 0 || (phase != Phase.FILLING && publisher.hasDesertedViews());
+    }
+
+    boolean holdsLeases() {
+        return publisher.status().holdsAllLeases();
+    }
+
+    /** Why the run is behind, given the replicas that its gate is stalled on, if any. */
+    @Nullable
+    String waitingFor(@Nullable String replicas) {
+        if (replicas != null || phase != Phase.READY) {
+            overrun.excuse();
+        }
+        if (replicas != null) {
+            return replicas;
+        }
+        if (overrun.holds(env.nanoTime())) {
+            return Watch.OVERRUN;
+        }
+        return publisher.hasRoom() ? null : "the view stores, which are behind or out of reach";
+    }
+
+    /** Why the run can never publish again, if so. */
+    @Nullable
+    String rebuildReason() {
+        return outOfLog
+                ? "it fell behind the kept log of moments"
+                : publisher.status().rebuildReason();
+    }
+
+    boolean isTooBig() {
+        return publisher.isTooBig();
+    }
+
+    void close() {
+        announcer.cancel();
+        schedule.close();
+        publisher.close();
+    }
+
+    private int mostOwed() {
+        int most = 0;
+        for (int steps : owed) {
+            most = Math.max(most, steps);
+        }
+        return most;
+    }
+
+    private final class Follower implements LeaderLink.Listener<Schedule.Event> {
+        @Override
+        public void onConnected(String leader) {
+            schedule.send(new Schedule.Follow(scheduled));
+        }
+
+        @Override
+        public void onMessage(Schedule.Event event) {
+            switch (event) {
+                case Schedule.Moments next -> {
+                    long now = env.nanoTime();
+                    for (Schedule.Entry entry : next.entries()) {
+                        backlog.add(new Pending(entry.moment(), entry.awaited(), now));
+                        horizon.scheduled(entry.moment());
+                    }
+                    scheduled = backlog.getLast().moment();
+                    scheduledNanos = env.nanoTime();
+                    onProgress.run();
+                }
+                case Schedule.NotKept _ -> outOfLog = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,462 @@
+package io.freshet.worker;
+
+import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.ViewShares;
+import io.freshet.controller.placement.RangeReport;
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.controller.placement.Run;
+import io.freshet.controller.protocol.Work;
+import io.freshet.core.KeyRange;
+import io.freshet.core.Moment;
+import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.state.DamagedState;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
+import io.freshet.runtime.admin.Readings;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.source.SourceChanges;
+import io.freshet.store.rows.RowDigest;
+import io.freshet.worker.exchange.Exchange;
+import io.freshet.worker.exchange.SliceOutput;
+import io.micrometer.core.instrument.Counter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The refresh cycle of one key range. For each step it takes input from the gate, has its slices run passes of the dataflow, in
+ * lockstep with any other ranges, and hands the output to range 0. It never waits for the stores: the next step is read and
+ * computed while the last is applied.
+ */
+final class Refresh implements StepInput.Listener, Exchange.Listener {
+    /** A step with more input than this gives way to the others. */
+    private static final int BULK_BYTES = 2 << 20;
+
+    /** How many actions are taken before the loop's links get a turn. */
+    private static final int ACTIONS_PER_TURN = 2;
+
+    /** The ways in which a range stops by itself. */
+    interface Ending {
+        /** It lost something that another run can do without. */
+        void failed(String reason);
+
+        /** Its dataflow can't go on, so another run of the same views is likely to stop too. */
+        void broken(Throwable cause);
+
+        /** The checkpoint that it was to go on from is no good. */
+        void lostCheckpoint(RangeCheckpoints.Unusable cause);
+    }
+
+    private enum State {
+        /** Waiting for the gate. */
+        READING,
+        /** The slices are at work. */
+        COMPUTING,
+        /** Waiting for the other ranges' rows. */
+        EXCHANGING,
+        /** This range has no more input for the step, but another has. */
+        HELPING,
+        /** Handing over a pass's output. */
+        DELIVERING,
+        /** About to stand still for a checkpoint. */
+        SAVING,
+        CLOSED
+    }
+
+    private final Env env;
+    private final Run run;
+    private final Slices slices;
+    private final Ending ending;
+    private final RangeMemory memory;
+    private final StepInput gate;
+    private final Exchange exchange;
+    private final @Nullable Lead lead;
+    private final StepTimes times;
+    private final LoadMeter meter;
+    private final OperatorMeter operators;
+    private final boolean reportsShares;
+    private final Counter leasedSteps;
+    private final RangeCheckpoints checkpoints;
+    private final CheckpointPace pace;
+    private final DroppedViews dropped;
+    /** The versions after which the state is to be saved. */
+    private final LongSet saveAt = new LongOpenHashSet();
+
+    private @Nullable Map<Long, RowDigest> digestsToSave;
+    private State state = State.READING;
+    private Moment step;
+    private boolean idle;
+    private boolean leased;
+    private boolean urgent;
+    private boolean isBulk;
+    private boolean isReadingDue;
+    private boolean moreInput;
+    private boolean turnScheduled;
+    private long computed;
+
+    Refresh(
+            Env env,
+            SourceChanges logs,
+            Run run,
+            KeyRange range,
+            List<ViewDef> views,
+            Dataflow group,
+            RangeCheckpoints checkpoints,
+            RangeMemory memory,
+            Ending ending) {
+        this.env = env;
+        this.run = run;
+        this.ending = ending;
+        this.step = run.start();
+        this.times = new StepTimes(env);
+        this.leasedSteps = Counter.builder(Readings.LEASED_STEPS)
+                .description("Steps that key ranges computed while their run held its leases")
+                .register(env.metrics());
+        this.memory = memory;
+        this.urgent = run.primary();
+        this.slices = new Slices(env, group, range, run.slices(), memory, this::stopFor);
+        this.checkpoints = checkpoints;
+        this.dropped = new DroppedViews(run.views(), checkpoints.definitions());
+        this.pace = new CheckpointPace(env, run, slices::cpuNanos);
+        this.operators = new OperatorMeter(env, group, slices.usage(), views);
+        this.meter = new LoadMeter(env, group.newKeySampler(), slices, operators);
+        this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
+        this.gate = new StepInput(env, logs, group.inputs(), range, run, this);
+        this.exchange = new Exchange(env, run, range, group, this);
+        this.lead = range.index() == 0
+                ? new Lead(
+                        env,
+                        run,
+                        views,
+                        range.count() * run.slices(),
+                        new ReplayHorizon(step.frontier(), gate::replayed),
+                        this::onProgress)
+                : null;
+        if (lead != null) {
+            checkpoints.digests().ifPresent(lead::resume);
+        }
+    }
+
+    void start() {
+        checkpoints.load(slices, memory, then(() -> state = State.READING));
+    }
+
+    /** The seq of the last moment computed. */
+    long computed() {
+        return computed;
+    }
+
+    RangeReport report() {
+        String waitingFor = gate.waitingFor();
+        String peer = state == State.EXCHANGING || !exchange.isConnected() ? exchange.overduePeer() : null;
+        if (lead == null) {
+            return new RangeReport(run.id(), phase(), false, waitingFor, peer, List.of());
+        }
+        leased = lead.holdsLeases();
+        pace.review();
+        return new RangeReport(run.id(), lead.phase(), leased, lead.waitingFor(waitingFor), peer, lead.dropped());
+    }
+
+    /** Only range 0 knows whether the run has caught up. */
+    private Phase phase() {
+        if (lead != null) {
+            return lead.phase();
+        }
+        return computed == 0 ? Phase.FILLING : Phase.READY;
+    }
+
+    /** What the range has cost since the last call. */
+    RangeLoad measure() {
+        isReadingDue = state == State.COMPUTING;
+        if (!isReadingDue) {
+            meter.readState();
+        }
+        RangeLoad load = meter.read(
+                times, phase() == Phase.READY, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
+        if (lead != null) {
+            lead.observeSteps(Duration.of(load.stepMicros(), ChronoUnit.MICROS));
+        }
+        return load;
+    }
+
+    OperatorMeter operators() {
+        return operators;
+    }
+
+    @Nullable
+    String rebuildReason() {
+        return lead == null ? null : lead.rebuildReason();
+    }
+
+    boolean isTooBig() {
+        return lead != null && lead.isTooBig();
+    }
+
+    void setStanding(Work.Standing standing) {
+        if (dropped.addAll(standing.dropped())) {
+            // They are evicted before the next pass, so nothing that lacks their tables' changes is published.
+            slices.evict(dropped.all());
+            gate.keepOnly(dropped.stillRead());
+        }
+        if (lead != null) {
+            lead.setStanding(standing);
+        }
+    }
+
+    void close() {
+        state = State.CLOSED;
+        slices.close();
+        gate.close();
+        exchange.close();
+        if (lead != null) {
+            lead.close();
+        }
+    }
+
+    @Override
+    public void onInput() {
+        onProgress();
+    }
+
+    @Override
+    public void onNotKept(String source) {
+        ending.failed("it fell behind the kept log of " + source);
+    }
+
+    @Override
+    public void onSteps(Exchange.Steps steps) {
+        leased = steps.leased();
+        urgent = steps.urgent();
+        if (steps.saves()) {
+            saveAt.add(steps.moments().getLast().seq());
+        }
+        steps.moments().forEach(gate::add);
+        onProgress();
+    }
+
+    @Override
+    public void onOutput(SliceOutput output) {
+        if (lead != null) {
+            lead.deliver(output.slice(), output.piece());
+            onProgress();
+        }
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        ending.failed(reason);
+    }
+
+    @Override
+    public void onProgress() {
+        if (!turnScheduled) {
+            turnScheduled = true;
+            env.schedule(Duration.ZERO, this::turn);
+        }
+    }
+
+    private void turn() {
+        turnScheduled = false;
+        if (state == State.CLOSED || !exchange.isConnected()) {
+            return;
+        }
+        try {
+            int actions = 0;
+            // Links write at the end of a turn, and peers should have a stage's rows while this range computes the
+            // next.
+            while (act()) {
+                if (++actions == ACTIONS_PER_TURN || state == State.EXCHANGING) {
+                    onProgress();
+                    break;
+                }
+            }
+        } catch (RuntimeException | StackOverflowError e) {
+            stopFor(e);
+        }
+        if (state != State.CLOSED) {
+            releaseSteps();
+        }
+    }
+
+    /** The range's state is only a cache, and the worker's other runs have nothing to do with it. */
+    private void stopFor(Throwable cause) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        if (cause instanceof RangeCheckpoints.Unusable unusable) {
+            ending.lostCheckpoint(unusable);
+        } else if (memory.isDiskFull() || cause instanceof DiskException || cause instanceof DamagedState) {
+            checkpoints.discardAll();
+            ending.failed("its worker's disk is full or failing");
+        } else {
+            ending.broken(cause);
+        }
+    }
+
+    private void releaseSteps() {
+        if (lead != null) {
+            List<Moment> released = lead.release();
+            if (!released.isEmpty()) {
+                boolean saves =
+                        lead.phase() != Phase.FILLING && pace.begin(lead.phase() == Phase.READY && lead.holdsLeases());
+                if (saves) {
+                    lead.whenComputed(released.getLast(), digests -> {
+                        digestsToSave = digests;
+                        onProgress();
+                    });
+                }
+                exchange.releaseSteps(new Exchange.Steps(released, leased, lead.isUrgent(), saves));
+            }
+        }
+    }
+
+    /** Does the next thing that can be done, and returns false if there is none. */
+    private boolean act() {
+        return switch (state) {
+            case READING -> read();
+            case EXCHANGING -> nextStage();
+            case HELPING -> beginPass(new StepInput.Portion(step, List.of(), false, false));
+            case DELIVERING -> deliver();
+            case SAVING -> save();
+            case COMPUTING, CLOSED -> false;
+        };
+    }
+
+    private boolean read() {
+        StepInput.Portion portion = gate.poll();
+        if (portion == null) {
+            return tidy();
+        }
+        step = portion.moment();
+        idle = portion.idle();
+        times.mark();
+        if (idle) {
+            slices.rest(step, then(() -> state = State.DELIVERING));
+            return true;
+        }
+        for (StepInput.Chunk chunk : portion.chunks()) {
+            meter.fed(chunk.input(), chunk.rows(), computed == 0);
+            pace.fed(chunk.rows().size());
+        }
+        if (lead != null) {
+            lead.onInputTaken(portion);
+        }
+        isBulk |= portion.more() || portion.bytes() > BULK_BYTES;
+        return beginPass(portion);
+    }
+
+    private boolean tidy() {
+        if (slices.isUntidy()) {
+            slices.tidy(Pool.Priority.SPARE, then(() -> state = State.READING));
+            return true;
+        }
+        if (computed > 0) {
+            pace.tidied();
+        }
+        return false;
+    }
+
+    private boolean beginPass(StepInput.Portion portion) {
+        moreInput = portion.more();
+        slices.beginPass(portion, priority(), then(this::afterStages));
+        return true;
+    }
+
+    private boolean nextStage() {
+        List<List<byte[]>> received = exchange.receiveStage();
+        if (received == null) {
+            return false;
+        }
+        times.exchanged();
+        slices.nextStage(step, received, priority(), then(this::afterStages));
+        return true;
+    }
+
+    private void afterStages() {
+        times.computed();
+        if (slices.awaitsPeers()) {
+            exchange.sendStage(slices::rowsFor);
+            state = State.EXCHANGING;
+        } else {
+            state = State.DELIVERING;
+        }
+    }
+
+    private boolean deliver() {
+        if (!exchange.canSendOutput()) {
+            return false;
+        }
+        List<SliceOutput> pieces = slices.output();
+        if (slices.hasMoreOutput()) {
+            // First, so that the next pieces are made while these are passed on.
+            slices.takeMoreOutput(step, priority(), then(() -> state = State.DELIVERING));
+            if (state != State.CLOSED) {
+                exchange.sendOutput(pieces);
+            }
+            return true;
+        }
+        if (slices.stepComplete()) {
+            exchange.sendOutput(pieces);
+            endStep();
+            return true;
+        }
+        // Likewise the next pass.
+        state = moreInput ? State.READING : State.HELPING;
+        var _ = act();
+        if (state != State.CLOSED) {
+            exchange.sendOutput(pieces);
+        }
+        return true;
+    }
+
+    private void endStep() {
+        times.computed();
+        times.endStep(computed > 0 && !idle);
+        leasedSteps.increment(leased && !idle ? 1 : 0);
+        computed = step.seq();
+        isBulk = false;
+        state = saveAt.contains(computed) ? State.SAVING : State.READING;
+    }
+
+    /** Range 0 first waits for the other ranges' output, which the digests have to include. */
+    private boolean save() {
+        Map<Long, RowDigest> digests = lead == null ? Map.of() : digestsToSave;
+        if (digests != null && saveAt.remove(computed)) {
+            digestsToSave = null;
+            pace.paused();
+            checkpoints.save(slices, step, digests, then(() -> {
+                pace.wentOn();
+                state = State.READING;
+            }));
+        }
+        return false;
+    }
+
+    private Pool.Priority priority() {
+        if (!urgent) {
+            return Pool.Priority.SPARE;
+        }
+        return isBulk ? Pool.Priority.BULK : Pool.Priority.PROMPT;
+    }
+
+    /** Notes that a job of the slices is starting, and gives what it is to call when it is done. */
+    private Runnable then(Runnable next) {
+        state = State.COMPUTING;
+        return () -> {
+            if (state == State.CLOSED) {
+                return;
+            }
+            if (isReadingDue) {
+                isReadingDue = false;
+                meter.readState();
+            }
+            next.run();
+            onProgress();
+        };
+    }
+}

@@ -1,0 +1,327 @@
+package io.freshet.worker;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.KeyRange;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.Usage;
+import io.freshet.dataflow.operator.Timesheet;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool.Priority;
+import io.freshet.store.publish.RangeOutput;
+import io.freshet.worker.exchange.SliceOutput;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dataflows of one key range, one for each of its slices. They run a stage side by side, and hand each other rows in memory.
+ * Each method that takes a {@code done} starts a job, and until that has run on the loop no other may be started.
+ */
+final class Slices {
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Env env;
+    private final KeyRange range;
+    private final int count;
+    private final RangeMemory memory;
+    private final SliceScheduler scheduler;
+    private final List<Slice> slices;
+
+    /** What any slice has given up on, or all have been told to. One that begins a stage later needn't find it out for itself. */
+    private volatile List<Long> evicted = List.of();
+
+    private static final class Slice {
+        final RangeDataflow dataflow;
+        final List<StepInput.Chunk> input = new ArrayList<>();
+        final List<byte[]> received = new ArrayList<>();
+
+        /** What its last stage has for each slice of the whole run. It is empty between passes. */
+        List<byte[]> sent = List.of();
+
+        @Nullable
+        RangeOutput output;
+
+        boolean isFilled;
+
+        int evictionsPassedOn;
+        int evictionsTaken;
+
+        Slice(RangeDataflow dataflow) {
+            this.dataflow = dataflow;
+        }
+    }
+
+    /** {@code onFailure} is called on the loop, in place of a job's {@code done}. */
+    Slices(Env env, Dataflow group, KeyRange range, int count, RangeMemory memory, Consumer<Throwable> onFailure) {
+        this.env = env;
+        this.range = range;
+        this.count = count;
+        this.memory = memory;
+        this.scheduler = new SliceScheduler(env, count, onFailure);
+        this.slices = IntStream.range(0, count)
+                .mapToObj(slice -> new Slice(group.open(
+                        range.index() * count + slice,
+                        memory.limitsOf(
+                                slice, new Timesheet.Clocks(env::nanoTime, () -> scheduler.runningNanos(slice))))))
+                .toList();
+    }
+
+    /** Runs a pass up to its end, or up to the first exchange with other ranges. */
+    void beginPass(StepInput.Portion portion, Priority priority, Runnable done) {
+        portion.chunks().forEach(chunk -> slices.get(chunk.slice()).input.add(chunk));
+        Frontier frontier = portion.moment().frontier();
+        Stages stages = new Stages(portion.moment(), slice -> {
+            if (frontier.has(Frontier.TIME)) {
+                slice.dataflow.setTime(frontier.position(Frontier.TIME));
+            }
+            feed(slice);
+            return slice.dataflow.beginPass(portion.more());
+        });
+        run(stages, portion.bytes(), priority, done);
+    }
+
+    /** Whether the pass can go on only with the other ranges' rows. */
+    boolean awaitsPeers() {
+        return !slices.getFirst().sent.isEmpty();
+    }
+
+    /** What the last stage has for each slice of another range. */
+    List<byte[]> rowsFor(int peer) {
+        return IntStream.range(peer * count, (peer + 1) * count)
+                .mapToObj(this::joinedFor)
+                .toList();
+    }
+
+    /** Runs the next stage, given what {@link #rowsFor} gave in each of the other ranges. */
+    void nextStage(Moment step, List<List<byte[]>> fromPeers, Priority priority, Runnable done) {
+        long bytes = handOver();
+        for (List<byte[]> rows : fromPeers) {
+            bytes += receive(rows);
+        }
+        run(new Stages(step, Slices::laterStage), bytes, priority, done);
+    }
+
+    boolean stepComplete() {
+        return slices.getFirst().dataflow.stepComplete();
+    }
+
+    /** Stands for a step in which no source moved. */
+    void rest(Moment step, Runnable done) {
+        run(
+                place -> {
+                    passOnEvictions(slices.get(place));
+                    slices.get(place).dataflow.rest();
+                    takeOutput(slices.get(place), step);
+                },
+                0,
+                Priority.SPARE,
+                done);
+    }
+
+    /** Removes the pieces of output that the last job made. */
+    List<SliceOutput> output() {
+        List<SliceOutput> pieces = new ArrayList<>();
+        for (int place = 0; place < count; place++) {
+            Slice slice = slices.get(place);
+            if (slice.output != null) {
+                pieces.add(new SliceOutput(range.index() * count + place, slice.output));
+                slice.output = null;
+            }
+        }
+        return pieces;
+    }
+
+    boolean hasMoreOutput() {
+        return slices.stream().anyMatch(Slices::hasOutput);
+    }
+
+    /** Makes the next pieces of output. */
+    void takeMoreOutput(Moment step, Priority priority, Runnable done) {
+        run(
+                place -> {
+                    if (hasOutput(slices.get(place))) {
+                        takeOutput(slices.get(place), step);
+                    }
+                },
+                (long) count * PIECE_BYTES,
+                priority,
+                done);
+    }
+
+    boolean isUntidy() {
+        return slices.stream().anyMatch(slice -> slice.dataflow.isUntidy());
+    }
+
+    /** Has each slice move state to files for a few milliseconds. */
+    void tidy(Priority priority, Runnable done) {
+        run(place -> slices.get(place).dataflow.tidy(), 0, priority, done);
+    }
+
+    /** Does long work on every slice's dataflow, which is given with its place in the range. */
+    void forEach(ObjIntConsumer<RangeDataflow> work, Runnable done) {
+        run(place -> work.accept(slices.get(place).dataflow, place), (long) count * PIECE_BYTES, Priority.BULK, done);
+    }
+
+    /** Gives up on these views before the next stage. It may be called during a job. */
+    synchronized void evict(List<Long> views) {
+        evicted = Stream.concat(evicted.stream(), views.stream()).distinct().toList();
+    }
+
+    /** Not during a job. */
+    long neededBytes() {
+        return slices.stream().mapToLong(slice -> slice.dataflow.neededBytes()).sum();
+    }
+
+    /** Not during a job. */
+    Usage usage() {
+        return slices.stream()
+                .map(slice -> slice.dataflow.usage())
+                .reduce(Usage::plus)
+                .orElseThrow();
+    }
+
+    /** The CPU time of the range so far, on its loop and off it. */
+    long cpuNanos() {
+        return env.cpuNanos() + scheduler.poolNanos();
+    }
+
+    /** The part of that which each slice has had. */
+    long[] sliceNanos() {
+        return IntStream.range(0, count).mapToLong(scheduler::spentNanos).toArray();
+    }
+
+    /** Frees their files. A job that is under way may fail for that. */
+    void close() {
+        env.offload(() -> slices.forEach(slice -> slice.dataflow.close()), () -> {});
+    }
+
+    private void run(SliceScheduler.Job job, long bytes, Priority priority, Runnable done) {
+        if (count > 1 && memory.isDiskCheckDue()) {
+            memory.checkDisk(slices.stream()
+                    .mapToLong(slice -> slice.dataflow.diskBytes())
+                    .sum());
+        }
+        scheduler.run(job, bytes, priority, done);
+    }
+
+    private void passOnEvictions(Slice slice) {
+        List<Long> views = evicted;
+        if (views.size() > slice.evictionsPassedOn) {
+            slice.dataflow.evict(views);
+            slice.evictionsPassedOn = views.size();
+        }
+    }
+
+    /** A chunk costs much the same however few its rows, so the small ones of a table go in together. */
+    private static void feed(Slice slice) {
+        Map<Integer, List<RowBatch>> byInput = new TreeMap<>();
+        slice.input.forEach(chunk ->
+                byInput.computeIfAbsent(chunk.input(), _ -> new ArrayList<>()).add(chunk.rows()));
+        slice.input.clear();
+        byInput.forEach((input, batches) -> {
+            RowBatch.Builder joined = RowBatch.builder();
+            if (batches.size() > 1) {
+                batches.forEach(joined::addAll);
+            }
+            slice.dataflow.feed(input, batches.size() > 1 ? joined.build() : batches.getFirst());
+        });
+    }
+
+    private static List<byte[]> laterStage(Slice slice) {
+        List<byte[]> sent = slice.dataflow.nextStage(slice.received);
+        slice.received.clear();
+        return sent;
+    }
+
+    /** Gives each slice what those of this range have for it, and returns the size of that. */
+    private long handOver() {
+        long bytes = 0;
+        for (Slice from : slices) {
+            bytes += receive(from.sent.subList(range.index() * count, (range.index() + 1) * count));
+        }
+        return bytes;
+    }
+
+    private long receive(List<byte[]> bySlice) {
+        long bytes = 0;
+        for (int place = 0; place < count; place++) {
+            byte[] rows = bySlice.get(place);
+            if (rows.length > 0) {
+                slices.get(place).received.add(rows);
+                bytes += rows.length;
+            }
+        }
+        return bytes;
+    }
+
+    private byte[] joinedFor(int target) {
+        if (count == 1) {
+            return slices.getFirst().sent.get(target);
+        }
+        ByteBuffer rows = ByteBuffer.allocate(
+                slices.stream().mapToInt(from -> from.sent.get(target).length).sum());
+        slices.forEach(from -> rows.put(from.sent.get(target)));
+        return rows.array();
+    }
+
+    /** A step gives output after each pass, but a fill is published only whole. */
+    private static boolean hasOutput(Slice slice) {
+        return (slice.isFilled || slice.dataflow.stepComplete()) && slice.dataflow.hasOutput();
+    }
+
+    private static void takeOutput(Slice slice, Moment step) {
+        RangeDataflow dataflow = slice.dataflow;
+        List<RangeOutput.ViewChanges> changes = !dataflow.hasOutput()
+                ? List.of()
+                : dataflow.takeOutput(PIECE_BYTES).stream()
+                        .map(delta -> new RangeOutput.ViewChanges(delta.viewId(), delta.rows(), delta.errors()))
+                        .toList();
+        boolean isLast = dataflow.stepComplete() && !dataflow.hasOutput();
+        slice.isFilled |= isLast;
+        slice.output = new RangeOutput(step, changes, isLast, dataflow.evicted());
+    }
+
+    /** The stages of a pass that need nothing from other ranges: all of them, or where there are others just one. */
+    private final class Stages implements SliceScheduler.Job {
+        private final Moment step;
+        private Function<Slice, List<byte[]>> stage;
+
+        Stages(Moment step, Function<Slice, List<byte[]>> first) {
+            this.step = step;
+            this.stage = first;
+        }
+
+        @Override
+        public void work(int place) {
+            Slice slice = slices.get(place);
+            passOnEvictions(slice);
+            slice.sent = stage.apply(slice);
+            List<Long> own = slice.dataflow.evicted();
+            if (own.size() > slice.evictionsTaken) {
+                slice.evictionsTaken = own.size();
+                evict(own);
+            }
+            if (slice.sent.isEmpty() && (slice.dataflow.stepComplete() || hasOutput(slice))) {
+                takeOutput(slice, step);
+            }
+        }
+
+        @Override
+        public OptionalLong nextRound() {
+            stage = Slices::laterStage;
+            return range.count() == 1 && awaitsPeers() ? OptionalLong.of(handOver()) : OptionalLong.empty();
+        }
+    }
+}

@@ -1,0 +1,348 @@
+package io.freshet.worker;
+
+import io.freshet.controller.placement.Run;
+import io.freshet.core.Check;
+import io.freshet.core.KeyRange;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.TableInput;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Stage;
+import io.freshet.source.Selection;
+import io.freshet.source.SourceChanges;
+import io.freshet.source.SourceReader;
+import io.freshet.source.SourceReader.RowStream;
+import io.freshet.source.SourceReader.TableRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range's input, step by step: first its slice of the snapshot at the run's start, unless it has a checkpoint of that, then the changes from each moment
+ * to the next. A step ends only when a replica of every source has proved that it replayed the step's position.
+ */
+final class StepInput {
+    /** A big step is computed in passes of about this much input for each slice, and twice that at least. */
+    private static final int SLICE_PASS_BYTES = 256 << 10;
+
+    /** A replica reads a snapshot about as fast as this many slices take it. */
+    private static final int SLICES_A_SNAPSHOT = 4;
+
+    /** One slice's changes to one of the dataflow's inputs. */
+    record Chunk(int input, int slice, RowBatch rows) {}
+
+    /**
+     * The input for one pass.
+     *
+     * @param more whether the step has more
+     * @param idle whether no source moved in this step, which every range sees alike
+     */
+    record Portion(Moment moment, List<Chunk> chunks, boolean more, boolean idle) {
+        long rows() {
+            return chunks.stream().mapToLong(chunk -> chunk.rows.size()).sum();
+        }
+
+        long bytes() {
+            return chunks.stream().mapToLong(chunk -> chunk.rows.byteSize()).sum();
+        }
+    }
+
+    interface Listener {
+        void onInput();
+
+        /** The source's replicas no longer keep the changes that are needed. */
+        void onNotKept(String source);
+    }
+
+    private record Received(Feed<?> feed, Chunk chunk) {}
+
+    private static final class Step {
+        final Moment from;
+        final Moment moment;
+        final boolean idle;
+        final ArrayDeque<Received> received = new ArrayDeque<>();
+        final Set<Feed<?>> awaited = new LinkedHashSet<>();
+        long bytes;
+
+        /** Run whenever one of its reads ends. */
+        Runnable onRead = () -> {};
+
+        Step(Moment from, Moment moment, boolean idle) {
+            this.from = from;
+            this.moment = moment;
+            this.idle = idle;
+        }
+    }
+
+    private final Env env;
+    private final SourceChanges logs;
+    private final List<TableInput> inputs;
+    private final KeyRange range;
+    private final int slices;
+    private final long passBytes;
+    private final Listener listener;
+    private final LongConsumer waits;
+    private final Map<String, ChangeFeed> changeFeeds = new TreeMap<>();
+    private final ArrayDeque<Step> steps = new ArrayDeque<>();
+    private final BitSet unwanted = new BitSet();
+
+    /** They read parts of one table side by side. */
+    private final List<Feed<RowStream>> snapshotFeeds = new ArrayList<>();
+
+    private Moment last;
+
+    StepInput(Env env, SourceChanges logs, List<TableInput> inputs, KeyRange range, Run run, Listener listener) {
+        Moment start = run.start();
+        this.env = env;
+        this.logs = logs;
+        this.inputs = inputs;
+        this.range = range;
+        this.slices = run.slices();
+        this.passBytes = Math.clamp(env.mapMemoryBytes() / 16, 1, (long) SLICE_PASS_BYTES * Math.max(slices, 2));
+        this.listener = listener;
+        this.last = start;
+        this.waits = Stage.GATE.recorder(env);
+        // A source whose tables were all optimised away is still in the frontier, so it is still gated.
+        for (String source : start.frontier().withoutTime().sources()) {
+            int[] ofSource = IntStream.range(0, inputs.size())
+                    .filter(input -> inputs.get(input).table().source().equals(source))
+                    .toArray();
+            changeFeeds.put(source, new ChangeFeed(source, ofSource));
+        }
+        Step fill = new Step(start, start, false);
+        steps.add(fill);
+        if (run.resumes() == null) {
+            readSnapshot(fill, 0);
+        }
+    }
+
+    /** Starts to read the step that ends at this moment. */
+    void add(Moment moment) {
+        Step step = new Step(last, moment, moment.frontier().equals(last.frontier()));
+        long releasedAt = env.nanoTime();
+        step.onRead = () -> {
+            if (step.awaited.isEmpty()) {
+                waits.accept(env.nanoTime() - releasedAt);
+            }
+        };
+        changeFeeds.values().forEach(feed -> feed.readChanges(step));
+        steps.add(step);
+        last = moment;
+    }
+
+    /**
+     * Stops reading all but these tables. A source may free one that only dropped views read, and then refuses any stream
+     * that has it.
+     */
+    void keepOnly(Set<Long> tables) {
+        for (int input = 0; input < inputs.size(); input++) {
+            if (!tables.contains(inputs.get(input).table().id())) {
+                unwanted.set(input);
+            }
+        }
+        changeFeeds.values().forEach(ChangeFeed::narrow);
+        if (snapshotFeeds.stream().anyMatch(Feed::hasUnwanted)) {
+            int input = snapshotFeeds.getFirst().inputOfTable[0];
+            for (Feed filling : snapshotFeeds) {
+                filling.stream.close();
+                steps.element().awaited.remove(filling);
+            }
+            snapshotFeeds.clear();
+            readSnapshot(steps.element(), input + 1);
+            listener.onInput();
+        }
+    }
+
+    /** The next pass's input, or null while the replicas have yet to deliver it. */
+    @Nullable
+    Portion poll() {
+        Step step = steps.peek();
+        if (step == null || (!step.awaited.isEmpty() && step.bytes < passBytes)) {
+            return null;
+        }
+        List<Chunk> chunks = new ArrayList<>();
+        for (long taken = 0; taken < passBytes && !step.received.isEmpty(); ) {
+            Received next = step.received.remove();
+            int bytes = next.chunk().rows().byteSize();
+            taken += bytes;
+            step.bytes -= bytes;
+            next.feed().buffered(-bytes);
+            chunks.add(next.chunk());
+        }
+        boolean more = !step.awaited.isEmpty() || !step.received.isEmpty();
+        if (!more) {
+            steps.remove();
+        }
+        return new Portion(step.moment, chunks, more, step.idle);
+    }
+
+    /** How far the source's replica was when it was last heard from, if it has been. */
+    SourceChanges.@Nullable Replayed replayed(String source) {
+        return Check.notNull(changeFeeds.get(source), "a source's changes")
+                .stream
+                .replayed();
+    }
+
+    /** Which replicas the oldest step is stalled on, if any. */
+    @Nullable
+    String waitingFor() {
+        Step step = steps.peek();
+        if (step != null) {
+            for (Feed<?> feed : step.awaited) {
+                String reason = feed.stream.waitingFor();
+                if (reason != null) {
+                    if (feed.hasUnwanted()) {
+                        // Its read has begun, so it can't be asked again without that table, and may never end with it.
+                        env.execute(() -> listener.onNotKept(feed.source));
+                    }
+                    return reason;
+                }
+            }
+        }
+        return null;
+    }
+
+    void close() {
+        changeFeeds.values().forEach(feed -> feed.stream.close());
+        snapshotFeeds.forEach(feed -> feed.stream.close());
+    }
+
+    /** Tables are read one after another, because the dataflow lists them in the order that is cheapest to fill. */
+    private void readSnapshot(Step fill, int from) {
+        int input = unwanted.nextClearBit(from);
+        if (input == inputs.size()) {
+            return;
+        }
+        String source = inputs.get(input).table().source();
+        int parts = Math.ceilDiv(slices, SLICES_A_SNAPSHOT);
+        for (int part = 0; part < parts; part++) {
+            KeyRange keys = new KeyRange(range.index() * parts + part, range.count() * parts);
+            int[] table = {input};
+            Feed<RowStream> feed = new Feed<>(
+                    source,
+                    table,
+                    SourceReader.connect(env, source).open(select(table, keys)),
+                    passBytes * SLICES_A_SNAPSHOT / Math.min(parts, SLICES_A_SNAPSHOT));
+            snapshotFeeds.add(feed);
+            feed.stream.snapshot(fill.moment.frontier().position(source), feed.sink(fill, () -> {
+                feed.stream.close();
+                snapshotFeeds.remove(feed);
+                if (snapshotFeeds.isEmpty()) {
+                    readSnapshot(fill, input + 1);
+                }
+            }));
+        }
+    }
+
+    private Selection select(int[] inputOfTable, KeyRange keys) {
+        List<Selection.TableColumns> tables = IntStream.of(inputOfTable)
+                .mapToObj(inputs::get)
+                .map(input -> Selection.TableColumns.of(
+                        input.table(),
+                        input.columns().stream().mapToInt(Integer::intValue).toArray()))
+                .toList();
+        return new Selection(tables, keys, slices);
+    }
+
+    /** A source's changes, step after step. */
+    private final class ChangeFeed extends Feed<SourceChanges.Reader> {
+        ChangeFeed(String source, int[] inputOfTable) {
+            super(source, inputOfTable, logs.open(env, source, select(inputOfTable, range)), 4 * passBytes);
+        }
+
+        void readChanges(Step step) {
+            long after = step.from.frontier().position(source);
+            long upto = step.moment.frontier().position(source);
+            if (upto != after) {
+                stream.changes(after, upto, sink(step, () -> {
+                    step.onRead.run();
+                    narrow();
+                }));
+            }
+        }
+
+        /** Asks again, between two reads, for the changes that are still to come of the tables that are still wanted. */
+        void narrow() {
+            if (!midRead && hasUnwanted()) {
+                SourceChanges.Reader wider = stream;
+                inputOfTable = IntStream.of(inputOfTable)
+                        .filter(input -> !unwanted.get(input))
+                        .toArray();
+                stream = logs.open(env, source, select(inputOfTable, range));
+                stream.setReading(bufferedBytes < readAheadBytes);
+                steps.stream().filter(step -> step.awaited.contains(this)).forEach(this::readChanges);
+                wider.close();
+            }
+        }
+    }
+
+    /** One stream from a source, over some of the inputs. */
+    private class Feed<S extends SourceReader.Stream> {
+        final String source;
+
+        /** A pass at least, so that the stream is never stopped while the oldest step needs it to go on. */
+        final long readAheadBytes;
+
+        int[] inputOfTable;
+        S stream;
+        long bufferedBytes;
+
+        /** Whether part of the oldest read has come. */
+        boolean midRead;
+
+        Feed(String source, int[] inputOfTable, S stream, long readAheadBytes) {
+            this.readAheadBytes = readAheadBytes;
+            this.source = source;
+            this.inputOfTable = inputOfTable;
+            this.stream = stream;
+        }
+
+        boolean hasUnwanted() {
+            return !unwanted.isEmpty() && IntStream.of(inputOfTable).anyMatch(unwanted::get);
+        }
+
+        void buffered(int bytes) {
+            boolean wasReading = bufferedBytes < readAheadBytes;
+            bufferedBytes += bytes;
+            if (wasReading != (bufferedBytes < readAheadBytes)) {
+                stream.setReading(!wasReading);
+            }
+        }
+
+        SourceReader.Sink<TableRows> sink(Step step, Runnable onComplete) {
+            step.awaited.add(this);
+            return new SourceReader.Sink<>() {
+                @Override
+                public void onChunk(TableRows chunk) {
+                    midRead = true;
+                    step.received.add(new Received(
+                            Feed.this, new Chunk(inputOfTable[chunk.table()], chunk.slice(), chunk.rows())));
+                    step.bytes += chunk.rows().byteSize();
+                    buffered(chunk.rows().byteSize());
+                    listener.onInput();
+                }
+
+                @Override
+                public void onComplete() {
+                    midRead = false;
+                    step.awaited.remove(Feed.this);
+                    onComplete.run();
+                    listener.onInput();
+                }
+
+                @Override
+                public void onNotKept() {
+                    listener.onNotKept(source);
+                }
+            };
+        }
+    }
+}
