@@ -11,7 +11,7 @@ from pathlib import Path
 import project
 from kinds import CORES, SPARE, Kind, kind_of
 from project import ROOT, TestClass
-from supervisor import SCRATCH, Ending, supervise
+from supervisor import SCRATCH, Ending, in_own_network, supervise
 
 LOGS = ROOT / "target/check"
 SECONDS_A_JVM = 60
@@ -30,6 +30,7 @@ class Job:
     cwd: Path = ROOT
     classes: tuple[TestClass, ...] = ()
     patience: float = PATIENCE
+    isolated: bool = True
 
     @property
     def folder(self) -> Path:
@@ -109,4 +110,5 @@ def run(jobs: list[Job]) -> Iterator[tuple[Job, Ending]]:
 def run_one(job: Job, parent: Connection) -> None:
     shutil.rmtree(job.folder, ignore_errors=True)
     job.folder.mkdir(parents=True)
-    parent.send(supervise(job.command, job.cwd, job.folder, job.kind.pool.niceness, job.patience))
+    command = in_own_network(job.command) if job.isolated else job.command
+    parent.send(supervise(command, job.cwd, job.folder, job.kind.pool.niceness, job.patience))

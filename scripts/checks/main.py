@@ -73,9 +73,9 @@ def build(classes: list[TestClass], afresh: bool, properties: list[str]) -> None
 def other_jobs(quick: bool, seconds: dict[str, int], report: Report) -> list[Job]:
     heap = f"MAVEN_OPTS={os.environ.get('MAVEN_OPTS', '')} -Xmx{LINT.gigabytes - 1}g"
     lint = ["env", heap, *project.MAVEN, "--threads", str(min(CORES, LINT.cores)), "-Plint"]
-    # It goes first, since it is the likeliest to fail.
+    # It goes first, since it is the likeliest to fail. Maven may have to fetch the linters.
     others = [
-        Job("lint", LINT, float("inf"), [*lint, "spotless:check", "test-compile"]),
+        Job("lint", LINT, float("inf"), [*lint, "spotless:check", "test-compile"], isolated=False),
         Job("runner", MODULE, 20, [sys.executable, "-B", "scripts/checks/self_test.py"]),
     ]
     if quick or os.environ.get("FRESHET_CHECK_BUGS") == "no":

@@ -38,6 +38,10 @@ def can_own_network() -> bool:
     return subprocess.run(["env", *OWN_NETWORK, "true"], capture_output=True).returncode == 0
 
 
+def in_own_network(command: list[str]) -> list[str]:
+    return OWN_NETWORK + command if can_own_network() else command
+
+
 def supervise(command: list[str], cwd: Path, folder: Path, niceness: int, patience: float) -> Ending:
     """Call this in a process of its own, which becomes the parent of the command's orphans, such as a cluster's nodes.
 
@@ -58,7 +62,7 @@ def supervise(command: list[str], cwd: Path, folder: Path, niceness: int, patien
     began = time.monotonic()
     with (folder / "log").open("wb") as log:
         process = subprocess.Popen(
-            (OWN_NETWORK if can_own_network() else []) + [word.replace(SCRATCH, scratch) for word in command],
+            [word.replace(SCRATCH, scratch) for word in command],
             cwd=cwd,
             env={**os.environ, "TMPDIR": scratch},
             stdin=subprocess.DEVNULL,
