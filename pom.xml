@@ -36,6 +36,7 @@
     <module>testing/testkit</module>
     <module>testing/e2e</module>
     <module>testing/checker</module>
+    <module>bench/servers</module>
     <module>bench/driver</module>
   </modules>
 
@@ -150,6 +151,7 @@
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
         <version>2.0.0.1</version>
+        <classifier>linux_amd64</classifier>
       </dependency>
       <dependency>
         <groupId>com.zaxxer</groupId>

@@ -55,6 +55,7 @@
     <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
+      <classifier>linux_amd64</classifier>
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>

@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-testkit</artifactId>
+      <artifactId>freshet-servers</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -9,12 +9,13 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>freshet-testkit</artifactId>
-  <description>Real PostgreSQL servers for tests.</description>
+  <description>What the tests of all modules share.</description>
 
   <dependencies>
     <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-servers</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 </project>

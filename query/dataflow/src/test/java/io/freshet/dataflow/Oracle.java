@@ -1,6 +1,6 @@
 package io.freshet.dataflow;
 
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -11,7 +11,7 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.ValueType;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;

@@ -1,13 +1,18 @@
 package io.freshet.e2e;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceRule;
+import java.io.IOException;
+import java.nio.file.Files;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +79,31 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("io.freshet.connect.capture..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void packagesFormNoNewCycle() throws IOException {
+        SliceRule rule = slices().matching("io.freshet.(**)").should().beFreeOfCycles();
+        for (String known :
+                Files.readAllLines(Program.ROOT.resolve("testing/e2e/src/test/resources/package-cycles.txt"))) {
+            if (!known.startsWith("#")) {
+                String[] ends = known.split(" -> ", 2);
+                rule = rule.ignoreDependency(
+                        resideInAPackage("io.freshet." + ends[0]), resideInAPackage("io.freshet." + ends[1]));
+            }
+        }
+        rule.check(PRODUCT);
+    }
+
+    @Test
+    void theCommandNeedsNoTestCode() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.freshet.testkit..", "io.freshet.sim..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.freshet.testkit..", "io.freshet.sim..")
                 .check(PRODUCT);
     }
 

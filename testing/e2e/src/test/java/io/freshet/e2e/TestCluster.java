@@ -13,7 +13,7 @@ import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
-import io.freshet.testkit.PostgresPrograms;
+import io.freshet.servers.PostgresPrograms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -17,7 +17,7 @@ import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.runtime.tls.Identity;
 import io.freshet.runtime.tls.Tls;
-import io.freshet.testkit.ReservedPorts;
+import io.freshet.servers.ReservedPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

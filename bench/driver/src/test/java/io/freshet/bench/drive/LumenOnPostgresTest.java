@@ -17,7 +17,7 @@ import io.freshet.bench.verify.Sample;
 import io.freshet.bench.verify.Seen;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.core.Frontier;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

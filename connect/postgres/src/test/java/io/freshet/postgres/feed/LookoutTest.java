@@ -9,7 +9,7 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

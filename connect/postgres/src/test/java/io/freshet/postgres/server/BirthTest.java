@@ -2,7 +2,7 @@ package io.freshet.postgres.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

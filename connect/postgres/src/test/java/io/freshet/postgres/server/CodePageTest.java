@@ -2,7 +2,7 @@ package io.freshet.postgres.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

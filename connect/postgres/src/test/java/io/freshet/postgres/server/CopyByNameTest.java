@@ -8,7 +8,7 @@ import io.freshet.postgres.decode.EditEncoder;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.RowQuery;
 import io.freshet.postgres.feed.Schema;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

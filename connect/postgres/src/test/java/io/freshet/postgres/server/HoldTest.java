@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshet.plan.PostgresSourceDef;
-import io.freshet.testkit.PostgresPrograms;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresPrograms;
+import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.testkit.PostgresPrograms;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresPrograms;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

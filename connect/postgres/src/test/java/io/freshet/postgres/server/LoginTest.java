@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

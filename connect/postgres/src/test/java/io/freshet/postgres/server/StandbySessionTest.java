@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.testkit.PostgresCluster;
+import io.freshet.servers.PostgresCluster;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

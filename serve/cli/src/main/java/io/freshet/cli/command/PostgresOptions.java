@@ -6,7 +6,7 @@ import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Primaries;
 import io.freshet.cli.CommandException;
-import io.freshet.testkit.PostgresCluster;
+import io.freshet.servers.PostgresCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

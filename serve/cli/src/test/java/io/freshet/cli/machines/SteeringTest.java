@@ -8,7 +8,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NodeProcess;
-import io.freshet.testkit.ReservedPorts;
+import io.freshet.servers.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

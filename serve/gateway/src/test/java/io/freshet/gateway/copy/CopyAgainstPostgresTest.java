@@ -8,7 +8,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.freshet.checker.trial;
 
 import io.freshet.checker.judge.Promise;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.sql.DriverManager;
 import java.time.Duration;

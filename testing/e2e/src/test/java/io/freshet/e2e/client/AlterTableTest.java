@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

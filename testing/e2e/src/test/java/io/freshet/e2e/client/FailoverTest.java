@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.zaxxer.hikari.HikariDataSource;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresPrograms;
+import io.freshet.servers.PostgresPrograms;
 import io.freshet.testkit.Tool;
 import java.sql.SQLException;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresPrograms;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresPrograms;
+import io.freshet.servers.PostgresServer;
 import io.freshet.testkit.Tool;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresPrograms;
+import io.freshet.servers.PostgresPrograms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresPrograms;
+import io.freshet.servers.PostgresPrograms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.freshet.core.Frontier;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.real.FileTrees;
-import io.freshet.testkit.ReservedPorts;
+import io.freshet.servers.ReservedPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

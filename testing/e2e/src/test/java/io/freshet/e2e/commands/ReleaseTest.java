@@ -24,11 +24,21 @@ class ReleaseTest {
     @TempDir
     static Path unpacked;
 
+    private static long bytes;
+
     @BeforeAll
-    static void unpack() {
+    static void unpack() throws IOException {
         String script = Program.ROOT.resolve("scripts/release").toString();
         String archive = run(script).lines().toList().getLast();
         run("tar", "-xzf", archive, "-C", unpacked.toString(), "--strip-components", "1");
+        bytes = FileTrees.files(unpacked).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    @Test
+    void takesUnder170Megabytes() {
+        assertThat(bytes).isBetween(1L, 170_000_000L);
     }
 
     @Test
@@ -50,10 +60,11 @@ class ReleaseTest {
 
     @Test
     void aCopyWithOtherTimesStartsWithoutComplaint(@TempDir Path dir) throws IOException {
+        String launcher = unpacked.resolve("freshet").toString();
+        run("env", "FRESHET_PREPARE=1", launcher, "--version");
         Files.setLastModifiedTime(unpacked.resolve("lib/freshet.jar"), FileTime.fromMillis(1_000_000));
         // Or it would go on making shared classes after the test.
-        String launcher = unpacked.resolve("freshet").toString();
-        run("env", "FRESHET_RELEASING=1", launcher, "--version");
+        run("env", "FRESHET_PREPARE=1", launcher, "--version");
         int port = TestCluster.onFreePorts(new Layout(List.of(), 3, 2, 2, Layout.DEFAULT_PORT))
                 .port();
         try {

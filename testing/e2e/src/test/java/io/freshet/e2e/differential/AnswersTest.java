@@ -3,7 +3,7 @@ package io.freshet.e2e.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.servers.PostgresServer;
 import io.freshet.sql.rel.Lists;
-import io.freshet.testkit.PostgresServer;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;

@@ -1,8 +1,8 @@
 package io.freshet.e2e.differential;
 
 import io.freshet.core.Check;
+import io.freshet.servers.PostgresServer;
 import io.freshet.sql.rel.Lists;
-import io.freshet.testkit.PostgresServer;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;

@@ -1,7 +1,7 @@
 package io.freshet.e2e.differential;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

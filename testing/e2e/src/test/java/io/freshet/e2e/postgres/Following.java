@@ -3,9 +3,9 @@ package io.freshet.e2e.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.Locales;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.Locales;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.Relay;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.Relay;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

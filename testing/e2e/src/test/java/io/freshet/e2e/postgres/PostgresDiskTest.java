@@ -3,7 +3,7 @@ package io.freshet.e2e.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresCluster;
+import io.freshet.servers.PostgresCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

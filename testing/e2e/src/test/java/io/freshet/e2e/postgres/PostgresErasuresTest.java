@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.plan.access.ScramVerifier;
 import io.freshet.postgres.server.Slot;
-import io.freshet.testkit.Relay;
+import io.freshet.servers.Relay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

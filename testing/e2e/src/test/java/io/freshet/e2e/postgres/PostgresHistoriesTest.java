@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.real.FileTrees;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.Program;
-import io.freshet.testkit.PostgresCluster;
+import io.freshet.servers.PostgresCluster;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresCluster;
+import io.freshet.servers.PostgresCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

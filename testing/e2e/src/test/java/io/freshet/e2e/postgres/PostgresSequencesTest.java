@@ -3,9 +3,9 @@ package io.freshet.e2e.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.postgres.RandomTable.Scope;
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
-import io.freshet.testkit.Relay;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
+import io.freshet.servers.Relay;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.freshet.e2e.postgres;
 import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
+import io.freshet.servers.PostgresCluster;
+import io.freshet.servers.PostgresServer;
 import org.junit.jupiter.api.Test;
 
 /** A slot is never in its server's way. */

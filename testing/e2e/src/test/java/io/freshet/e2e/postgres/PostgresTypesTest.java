@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.freshet.testkit.Locales;
+import io.freshet.servers.Locales;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresCluster;
+import io.freshet.servers.PostgresCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.freshet.testkit;
+package io.freshet.servers;
 
 import java.util.ArrayList;
 import java.util.HashMap;

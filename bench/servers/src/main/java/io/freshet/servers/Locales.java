@@ -1,4 +1,4 @@
-package io.freshet.testkit;
+package io.freshet.servers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

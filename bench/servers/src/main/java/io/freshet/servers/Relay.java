@@ -1,4 +1,4 @@
-package io.freshet.testkit;
+package io.freshet.servers;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package io.freshet.testkit;
+package io.freshet.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
