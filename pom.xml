@@ -25,6 +25,8 @@
     <module>query/sql</module>
     <module>query/dataflow</module>
     <module>connect/source</module>
+    <module>connect/api</module>
+    <module>connect/capture</module>
     <module>connect/postgres</module>
     <module>views/controller</module>
     <module>views/worker</module>

@@ -9,17 +9,12 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>freshet-postgres</artifactId>
-  <description>PostgreSQL clusters as sources: capture nodes, logical decoding and the probe of a primary.</description>
+  <description>PostgreSQL clusters as sources: logical decoding, copies and the probe of a primary.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-controller</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.freshet</groupId>
-      <artifactId>freshet-sql</artifactId>
+      <artifactId>freshet-capture</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
