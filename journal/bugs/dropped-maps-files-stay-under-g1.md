@@ -8,4 +8,4 @@ so garbage that is partly young and partly old keeps itself, and on a quiet node
 
 **Fix:** objects become old at their third collection, and a node asks for four cycles in a row. A full collection would stop a big heap for seconds.
 
-**Test:** the end of `MemoryTest`. **Left:** workers, and nodes that are run by `freshet node`, keep G1's own threshold of 15.
+**Test:** the end of `MemoryTest`. Nodes that are run by `freshet node` have the same threshold. Workers have 1, and close their files without the collector.

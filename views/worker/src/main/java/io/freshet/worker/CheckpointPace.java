@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a run takes a checkpoint. Going on from one costs the work that the run has done since, so one is due when
- * that is more than the last one cost, and they still take a small part of the time and of a core.
+ * Decides when a run takes a checkpoint. Going on from one costs the work that the run has done since, and taking one costs its
+ * bytes. So the next is due when that work has paid for the last, which ties the disk's traffic to the rate of changes.
  */
 final class CheckpointPace {
     /** A standby's pause delays nobody, unless the holder fails just then. */
@@ -18,19 +18,17 @@ final class CheckpointPace {
     /** A holder's is seen by every reader, so it must stay far rarer than one step in a hundred. */
     private static final int HOLDER_TIME_PER_PAUSE = 200;
 
-    /** Slices write side by side, so a short pause can still be dear. */
-    private static final int TIME_PER_CPU_TIME = 30;
+    /** By then the last has reached the device, so one of the two that are kept survives a loss of power. */
+    private static final long LEAST_NANOS = Duration.ofSeconds(20).toNanos();
 
-    private static final long LEAST_NANOS = Duration.ofSeconds(3).toNanos();
+    /** What a changed row pays for. The longest replay then costs about half as much as a fill. */
+    private static final long BYTES_PER_ROW = 128;
 
-    /** About what a replica and a range take for one changed row, just after they have started. */
-    private static final long NANOS_PER_ROW = 10_000;
+    /** The same for work that few rows can cause, as in a join that multiplies them. */
+    private static final long CPU_NANOS_PER_BYTE = 64;
 
-    /** A few rows can cost this much too, in a join that multiplies them. */
-    private static final long MUCH_CPU_NANOS = Duration.ofSeconds(2).toNanos();
-
-    /** A replay that is shorter isn't worth avoiding. */
-    private static final long LEAST_REPLAY_NANOS = Duration.ofMillis(100).toNanos();
+    /** A replay of less than this pays for isn't worth avoiding. */
+    private static final long LEAST_BYTES = 16 << 20;
 
     private final Env env;
     private final LongSupplier cpuNanos;
@@ -42,7 +40,6 @@ final class CheckpointPace {
     private long dueCpuNanos;
     private long rowsUntilDue;
     private long pausedNanos;
-    private long pausedCpuNanos;
     private boolean tidy;
     private boolean due;
     private boolean underWay;
@@ -90,17 +87,16 @@ final class CheckpointPace {
 
     void paused() {
         pausedNanos = env.nanoTime();
-        pausedCpuNanos = cpuNanos.getAsLong();
     }
 
-    void wentOn() {
+    /** @param bytes how much of the heap was saved */
+    void wentOn(long bytes) {
         long pause = env.nanoTime() - pausedNanos;
         underWay = false;
         latestNanos = env.nanoTime() + intervalNanos;
-        long cost = cpuNanos.getAsLong() - pausedCpuNanos;
         long forPause = pause * (hasStandbys ? STANDBY_TIME_PER_PAUSE : HOLDER_TIME_PER_PAUSE);
-        earliestNanos = env.nanoTime() + Math.max(LEAST_NANOS, Math.max(forPause, cost * TIME_PER_CPU_TIME));
-        rowsUntilDue = Math.max(LEAST_REPLAY_NANOS, cost) / NANOS_PER_ROW;
-        dueCpuNanos = cpuNanos.getAsLong() + Math.max(MUCH_CPU_NANOS, cost);
+        earliestNanos = env.nanoTime() + Math.max(LEAST_NANOS, forPause);
+        rowsUntilDue = Math.max(LEAST_BYTES, bytes) / BYTES_PER_ROW;
+        dueCpuNanos = cpuNanos.getAsLong() + Math.max(LEAST_BYTES, bytes) * CPU_NANOS_PER_BYTE;
     }
 }

@@ -36,6 +36,7 @@ final class RangeTask implements Refresh.Ending {
     private final KeyRange range;
     private final RangeMemory memory;
     private final Checkpoints saved;
+    private final long startedNanos;
     private volatile RangeReport report;
     private volatile RangeLoad load = RangeLoad.UNKNOWN;
     private volatile long computed;
@@ -56,6 +57,7 @@ final class RangeTask implements Refresh.Ending {
         this.onChange = () -> worker.execute(onChange);
         this.memory = new RangeMemory(worker, budget, build.run().slices());
         this.saved = saved;
+        this.startedNanos = worker.nanoTime();
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
@@ -216,6 +218,15 @@ final class RangeTask implements Refresh.Ending {
     }
 
     private void setReport(RangeReport next) {
+        if (next.phase() != report.phase() && !next.phase().hasStopped()) {
+            LOG.info(
+                    "Range {} of run {} of group {} is {} after {} ms",
+                    range.index(),
+                    run.id(),
+                    run.group(),
+                    next.phase(),
+                    (loop.nanoTime() - startedNanos) / 1_000_000);
+        }
         if (!next.equals(report)) {
             report = next;
             onChange.run();

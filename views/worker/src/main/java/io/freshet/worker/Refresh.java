@@ -430,7 +430,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
             digestsToSave = null;
             pace.paused();
             checkpoints.save(slices, step, digests, then(() -> {
-                pace.wentOn();
+                pace.wentOn(slices.neededBytes());
                 state = State.READING;
             }));
         }

@@ -54,9 +54,6 @@ public interface Disk extends Scratch, ScratchFiles {
         return openMap(prefix, files);
     }
 
-    /** Has a big file that isn't synced reach the device soon, at a pace that delays no sync. It promises nothing. */
-    default void writeBackGently(String path) {}
-
     /** Gives one of this disk's finished scratch files a path too, without copying or syncing it. */
     void saveFile(ScratchFile file, String path);
 

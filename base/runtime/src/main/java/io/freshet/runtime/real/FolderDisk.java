@@ -173,7 +173,9 @@ final class FolderDisk implements Disk {
 
     @Override
     public ScratchFile newFile() {
-        return query("create a file in", root, () -> new ChannelFile(nextScratchFile()));
+        ChannelFile file = query("create a file in", root, () -> new ChannelFile(nextScratchFile()));
+        WriteBack.SHARED.add(file.path());
+        return file;
     }
 
     @Override
@@ -183,11 +185,7 @@ final class FolderDisk implements Disk {
             Durably.createFolder(parentOf(link));
             Files.createLink(link, ((ChannelFile) file).path());
         });
-    }
-
-    @Override
-    public void writeBackGently(String path) {
-        WriteBack.start(root.resolve(path));
+        WriteBack.SHARED.add(link);
     }
 
     @Override

@@ -57,35 +57,32 @@ public final class Checkpoints {
 
     /** Writes one slice's state, which must stand still meanwhile. After the last, {@link #finish} or {@link #discard} them. */
     public void write(SavedRange.Id id, int slice, RangeDataflow dataflow) {
-        try (BlockFile pages = new BlockFile(disk, prefix(id) + slice + "." + PAGES)) {
-            dataflow.save(new Tape.Sink() {
-                private int files;
+        BlockFile.write(
+                disk,
+                prefix(id) + slice + "." + PAGES,
+                pages -> dataflow.save(new Tape.Sink() {
+                    private int files;
 
-                @Override
-                public void write(ByteBuffer block) {
-                    pages.write(block);
-                }
+                    @Override
+                    public void write(ByteBuffer block) {
+                        pages.accept(block);
+                    }
 
-                @Override
-                public void keep(ScratchFile file) {
-                    disk.saveFile(file, pathOf(id, slice, files++));
-                }
-            });
-        }
+                    @Override
+                    public void keep(ScratchFile file) {
+                        disk.saveFile(file, pathOf(id, slice, files++));
+                    }
+                }));
     }
 
     /** Makes a checkpoint count, and discards its run's oldest. */
     public void finish(Manifest manifest) {
         SavedRange.Id id = manifest.saved().id();
-        try (BlockFile file = new BlockFile(disk, prefix(id) + MANIFEST)) {
-            file.write(ByteBuffer.wrap(ThisBuild.ID.getBytes(UTF_8)));
-            file.write(ByteBuffer.wrap(MANIFESTS.encode(manifest)));
-        }
+        BlockFile.write(disk, prefix(id) + MANIFEST, blocks -> {
+            blocks.accept(ByteBuffer.wrap(ThisBuild.ID.getBytes(UTF_8)));
+            blocks.accept(ByteBuffer.wrap(MANIFESTS.encode(manifest)));
+        });
         add(manifest).forEach(this::discard);
-        disk.list(FOLDER).stream()
-                .map(name -> FOLDER + "/" + name)
-                .filter(path -> path.startsWith(prefix(id)))
-                .forEach(disk::writeBackGently);
     }
 
     /** Loads one slice of a checkpoint into a new dataflow, or throws. */
