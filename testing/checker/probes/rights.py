@@ -98,7 +98,9 @@ def restore_owners_rights():
     """Freshet's owners always have every privilege."""
     for name, _, owner in existing():
         oracle.execute(f"GRANT SELECT ON {name} TO {owner}")
-    for name, owner in oracle.execute("SELECT nspname, nspowner::regrole FROM pg_namespace WHERE nspname IN ('x', 'y')"):
+    for name, owner in oracle.execute(
+        "SELECT nspname, nspowner::regrole FROM pg_namespace WHERE nspname IN ('x', 'y')"
+    ):
         oracle.execute(f"GRANT ALL ON SCHEMA {name} TO {owner}")
 
 

@@ -72,13 +72,23 @@ final class CaptureScenario {
     }
 
     CaptureScenario(long seed, Flaw flaw, UnaryOperator<PostgresSourceDef> asCreated) {
+        this(seed, flaw, asCreated, true);
+    }
+
+    /** Follows {@code b} through its standby too. */
+    static CaptureScenario onTwoStandbys(long seed) {
+        return new CaptureScenario(seed, Flaw.NONE, source -> source, false);
+    }
+
+    private CaptureScenario(long seed, Flaw flaw, UnaryOperator<PostgresSourceDef> asCreated, boolean decodesAPrimary) {
         sim = new Simulation(
                 seed,
                 config().withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000)
                         .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30));
         List<CatalogChange> changes = new ArrayList<>();
         for (String name : List.of("a", "b")) {
-            ModelCluster cluster = new ModelCluster(sim, name, clusters.size() + 1L, name.equals("b"));
+            ModelCluster cluster =
+                    new ModelCluster(sim, name, clusters.size() + 1L, decodesAPrimary && name.equals("b"));
             cluster.hasHold = sim.random().nextInt(3) == 0;
             clusters.put(name, cluster);
             changes.add(new CatalogChange.CreateSource(asCreated.apply(cluster.source)));
@@ -267,7 +277,7 @@ final class CaptureScenario {
             ModelCluster cluster =
                     List.copyOf(clusters.values()).get(sim.random().nextInt(clusters.size()));
             switch (cluster.isCalm ? -1 : sim.random().nextInt(20)) {
-                case 0 -> clusters.get("a").promote();
+                case 0 -> (cluster.isDecodedOnPrimary ? clusters.get("a") : cluster).promote();
                 case 1 -> cluster.standbyLagMillis = 1500;
                 case 2, 3, 4, 5, 6, 7, 8, 9, 10, 11 -> cluster.crash();
                 default -> cluster.standbyLagMillis = 2;

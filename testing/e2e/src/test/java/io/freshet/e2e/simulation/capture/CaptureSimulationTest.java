@@ -34,6 +34,12 @@ class CaptureSimulationTest {
     }
 
     @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsWhenBothStandbysLagAndArePromoted(long seed) {
+        CaptureScenario.onTwoStandbys(seed).playMoments(true);
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"SAMPLES_ONCE", "TRUSTS_THE_FLUSH", "IGNORES_CRASHES", "IGNORES_PROMOTIONS"})
     void breakingAnyOneRuleGivesAMomentThatWasNotReal(Flaw flaw) {
         assertThatThrownBy(() -> LongStream.rangeClosed(1, 40)
