@@ -21,3 +21,9 @@ A list would grow for ever under a tool that makes temporary names. Forgetting t
 **Cost.** After a swap, a gateway that is cut off from the controller shows no view until it is back. It can't know which names were meant.
 
 **Tests.** `RenamingSimulationTest`, and `SessionsSimulationTest.aNamePassesToAnotherViewAtOneMoment` under random faults.
+
+## Statements without a moment
+
+A read at a built-in source's primary, and any write, has no moment. So a gateway that was cut off went on using a plain view's or a function's old text, on rows that were written after the swap.
+A lease on names would make the answer depend on clocks, and a fence at every source would make a rename wait for each. Such a statement now asks the controller for the catalog's version: a read after
+its rows have come, and a write before it is sent. That costs one round trip, and only if it uses a plain view or a function.

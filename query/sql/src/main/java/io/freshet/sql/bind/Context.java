@@ -289,6 +289,7 @@ final class Context {
                 Stream.concat(needs.stream(), callersNeeds.stream()).toList(),
                 lent.stream().filter(id -> !scanned.contains(id)).collect(Collectors.toSet()),
                 usesSearchPath ? environment.searchPath() : null,
-                !inlining.views.isEmpty());
+                !inlining.views.isEmpty(),
+                !inlining.versions.isEmpty());
     }
 }

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param lent the ids that its plan scans only for plain views, whose owners may read them
  * @param searchPath the one that it was bound under; null if it has no name that could depend on that
  * @param hidesRows whether it reads a plain view, which may keep rows from its reader
+ * @param inlines whether it uses a plain view or a function in SQL
  */
 public record Lookups(
         List<Premise> premises,
         List<Need> needs,
         Set<Long> lent,
         @Nullable List<String> searchPath,
-        boolean hidesRows) {
+        boolean hidesRows,
+        boolean inlines) {
     /** The privileges that a plan of the statement needs of whoever runs it. */
     public Stream<Need> needsOf(Plan plan) {
         return plan.scannedIds().stream().filter(id -> !lent.contains(id)).map(id -> new Need(Privilege.SELECT, id));

@@ -127,6 +127,7 @@ final class PreparedCommit {
                     || modify.writes().size() != 1
                     || !modify.returned().isEmpty()
                     || !planned.prepared().sessionCalls().isEmpty()
+                    || planned.prepared().lookups().inlines()
                     || !planned.shape().parameters().equals(types)
                     || prepared.shape().takesAnEnum()
                     || bind.values().size() != types.size()

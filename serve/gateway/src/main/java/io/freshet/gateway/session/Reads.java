@@ -97,6 +97,7 @@ final class Reads {
                                 planned.query(),
                                 planned.prepared().lookups().premises(),
                                 bindings))
+                .thenCompose(answer -> confirmNames(job, planned, answer))
                 .thenApply(answer -> {
                     requireNames(planned, answer);
                     Moment moment = answer.moment();
@@ -114,6 +115,20 @@ final class Reads {
                     }
                     return answer.rows();
                 });
+    }
+
+    /** This comes after the read, whose rows so can't be newer than the end of a name's meaning. */
+    private CompletableFuture<Answer> confirmNames(Job job, Planned planned, Answer answer) {
+        if (answer.moment() != null || !planned.prepared().lookups().inlines()) {
+            return CompletableFuture.completedFuture(answer);
+        }
+        return Futures.attempt(() -> InlinedNames.confirm(session, job, planned))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        answer.rows().close();
+                    }
+                })
+                .thenApply(_ -> answer);
     }
 
     private void requireNames(Planned planned, Answer answer) {

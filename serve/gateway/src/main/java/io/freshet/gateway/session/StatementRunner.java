@@ -126,7 +126,8 @@ final class StatementRunner {
         Bindings given = new Bindings(
                 invocation.parameters(), session.transactions.current().nowMicros());
         if (planned.prepared().statement() instanceof Bound.Modify
-                && planned.prepared().sessionCalls().isEmpty()) {
+                && planned.prepared().sessionCalls().isEmpty()
+                && !planned.prepared().lookups().inlines()) {
             return run(job, invocation.statement(), new Execution(planned, given));
         }
         Supplier<CompletableFuture<Result>> run =
@@ -134,6 +135,9 @@ final class StatementRunner {
                         .thenCompose(execution -> run(job, invocation.statement(), execution));
         return session.transactions
                 .settle(job)
+                .thenCompose(_ -> planned.prepared().statement() instanceof Bound.Modify
+                        ? InlinedNames.confirm(session, job, planned)
+                        : Futures.done())
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
                         ? session.transactions.withoutConflict(job, run)
                         : run.get());

@@ -106,6 +106,30 @@ class RenamingSimulationTest {
         assertThat(two.run("TABLE " + name).state()).isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TABLE live_rows                                | -2 | ALTER VIEW live_rows RENAME TO old; ALTER VIEW next_rows RENAME TO live_rows
+            TABLE live_rows                                | -2 | CREATE OR REPLACE VIEW live_rows AS TABLE next_rows
+            SELECT max(f(n)) FROM a.item                   | 20 | CREATE OR REPLACE FUNCTION f(n int) RETURNS int RETURN 10 * n
+            INSERT INTO a.item VALUES (f(7)) RETURNING n   | 70 | CREATE OR REPLACE FUNCTION f(n int) RETURNS int RETURN 10 * n
+            INSERT INTO a.item SELECT 2 * n FROM live_rows RETURNING n | -4 | CREATE OR REPLACE VIEW live_rows AS TABLE next_rows
+            """)
+    void aGatewayThatHasMissedANewMeaningUsesNoOldOneAtAPrimary(String statement, String answer, String change) {
+        succeed(one, """
+                CREATE VIEW live_rows AS SELECT max(n) AS n FROM a.item; CREATE VIEW next_rows AS SELECT -max(n) AS n FROM a.item;
+                CREATE FUNCTION f(n int) RETURNS int RETURN n""");
+        assertThat(succeed(two, "TABLE live_rows")).isEqualTo("1");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, change);
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+
+        assertThat(two.run(statement).state()).isEqualTo("57P03");
+        assertThat(succeed(two, "SELECT sum(n) FROM a.item")).isEqualTo("3");
+
+        sim.after(Duration.ofSeconds(1), sim.network()::heal);
+        assertThat(succeed(two, statement)).isEqualTo(answer);
+    }
+
     @Test
     void aViewMayBeRenamedWhileItIsReplaced() {
         sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
