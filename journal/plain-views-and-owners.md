@@ -40,3 +40,10 @@ keep the labels' ids, and carry them over at a `RESYNC`. The new test then faile
 a `RESYNC` while the renamed table was still being copied planned a frozen view from its old names, so an ordinary
 materialized view took the other value. It is now planned from its draft, and a plain view knows a label under the ids of
 both. A loop of renamings and resyncs went wrong in 2 rounds of 13 before, and in none of 18 after.
+
+That test met its race by chance. `FrozenNamesTest` locks a second table that every view joins, so the views stay frozen while
+labels and columns are renamed and the source is resynced. Renamed columns were right already.
+
+It showed another bug. A frozen view keeps its old labels, and a new definition over it was bound to those: a materialized view was refused, and
+a plain view or a function meant the renamed value for good. Binding to the draft instead would give a view an input that has no rows yet.
+So such a statement waits for the switch, and is bound again.

@@ -6,6 +6,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
@@ -151,4 +152,17 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     /** Stops computing a definition that has been replaced. */
     @Tag(18)
     record ForgetRetired(long id) implements Replacing {}
+
+    /** The materialized views that the query which it defines reads, if it defines one. */
+    default Stream<ViewDef> inputsIn(Catalog catalog) {
+        List<Reference> read = switch (this) {
+            case CreateView(ViewDef view) -> view.meanings();
+            case ReplaceView(ViewDef view) -> view.meanings();
+            case DefineInlined(InlinedDef definition) -> definition.query().references();
+            default -> List.of();
+        };
+        return read.stream()
+                .filter(Reference::isOfView)
+                .flatMap(input -> catalog.viewOfRelation(input.relation()).stream());
+    }
 }

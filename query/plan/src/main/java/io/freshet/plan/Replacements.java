@@ -135,6 +135,18 @@ public final class Replacements {
         return isClosing(draft) || replacesFrozen(draft);
     }
 
+    /** Whether the view is sure to get other columns, because PostgreSQL has changed those that it reads. */
+    public boolean isAboutToChange(ViewDef view) {
+        return draftOf(view)
+                .filter(draft ->
+                        !draft.hasColumnsOf(view) && (replacesFrozen(draft) || (isClosing(draft) && isForced(draft))))
+                .isPresent();
+    }
+
+    private boolean isForced(ViewDef draft) {
+        return requestFor(draft).filter(own -> own.forced != null).isPresent();
+    }
+
     public boolean isPending(long request) {
         return requests.stream().anyMatch(pending -> pending.view.id() == request);
     }

@@ -416,4 +416,9 @@ public record ViewDef(
                 called,
                 wording);
     }
+
+    /** With the same names and types, and the same ids for their labels. */
+    public boolean hasColumnsOf(ViewDef other) {
+        return columns.equals(other.columns) && ColumnDef.labelIds(types()).equals(ColumnDef.labelIds(other.types()));
+    }
 }

@@ -228,7 +228,12 @@ final class DefinitionBinder {
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
-        catalog.apply(changes);
+        // A statement over such a view waits for the change, and is then bound again.
+        if (changes.stream()
+                .flatMap(change -> change.inputsIn(catalog))
+                .noneMatch(catalog.replacements()::isAboutToChange)) {
+            catalog.apply(changes);
+        }
         return context.define(tag, changes, notices);
     }
 

@@ -67,9 +67,12 @@ final class FollowedNames {
      */
     CompletableFuture<Bound.Define> checkTables(Job job, Bound.Define define, Catalog bound) {
         List<UsedNames> used = UsedNames.of(define, bound);
-        if (used.isEmpty()) {
-            return CompletableFuture.completedFuture(define);
-        }
+        FollowedViews inputs = new FollowedViews(session, define, bound);
+        return (used.isEmpty() ? CompletableFuture.completedFuture(define) : checkNames(job, define, used))
+                .thenCompose(checked -> inputs.requireUnaltered(job).thenApply(_ -> checked));
+    }
+
+    private CompletableFuture<Bound.Define> checkNames(Job job, Bound.Define define, List<UsedNames> used) {
         return job.await(session.cluster.controller().takeMoment())
                 .thenCompose(fresh -> revokesIn(define).isEmpty()
                         ? Futures.all(used.stream()
