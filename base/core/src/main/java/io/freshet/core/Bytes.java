@@ -9,6 +9,8 @@ import java.util.Arrays;
 public final class Bytes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final int SHORT_RUN = 2 * Long.BYTES;
+
     private Bytes() {}
 
     /** Whether two runs of the same length hold the same bytes. */
@@ -23,6 +25,18 @@ public final class Bytes {
         return ((word(one, oneStart) ^ word(other, otherStart))
                         | (word(one, oneStart + last) ^ word(other, otherStart + last)))
                 == 0;
+    }
+
+    /** Copies a run to the end of what a buffer holds. It may overwrite up to 16 bytes after that, if the buffer has them. */
+    public static void append(byte[] from, int start, byte[] to, int end, int length) {
+        if (length <= SHORT_RUN && start <= from.length - SHORT_RUN && end <= to.length - SHORT_RUN) {
+            long first = word(from, start);
+            long second = word(from, start + Long.BYTES);
+            LONGS.set(to, end, first);
+            LONGS.set(to, end + Long.BYTES, second);
+        } else {
+            System.arraycopy(from, start, to, end, length);
+        }
     }
 
     /** Eight bytes, little-endian. */

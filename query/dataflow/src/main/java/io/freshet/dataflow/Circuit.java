@@ -180,7 +180,7 @@ final class Circuit {
             case Op.Filter filter -> new FilterOperator(filter, columns, workspace);
             case Op.Project project -> new ProjectOperator(project, columns);
             case Op.Lookup lookup -> new LookupOperator(lookup, columns, workspace);
-            case Op.Index index -> new IndexOperator(index, columns, workspace);
+            case Op.Index index -> new IndexOperator(index, node.input().isUniqueOn(index.keys()), columns, workspace);
             case Op.Expand expand -> new ExpandOperator(expand, columns, workspace);
             case Op.Join(JoinKind _, List<JoinKey> keys, Band band)
             when band != null -> new BandJoinOperator(node, keys, band, columns, workspace);

@@ -1,5 +1,6 @@
 package io.freshet.core.row;
 
+import io.freshet.core.Bytes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 
@@ -127,10 +128,14 @@ public record RowBatch(int size, byte[] data) {
         }
 
         public Builder add(long diff, byte[] row, int offset, int count) {
-            data = Allowance.grow(data, Math.addExact(length, count + 2 * RowFormat.SLACK), length);
+            int needed = Math.addExact(length, count + 2 * RowFormat.SLACK);
+            // Storing the same array again would cost the collector's write barrier, which has a fence.
+            if (needed > data.length) {
+                data = Allowance.grow(data, needed, length);
+            }
             length = RowFormat.putWord(data, length, diff);
             length = RowFormat.putWord(data, length, count);
-            System.arraycopy(row, offset, data, length, count);
+            Bytes.append(row, offset, data, length, count);
             length += count;
             size++;
             return this;

@@ -1,5 +1,6 @@
 package io.freshet.core.row;
 
+import io.freshet.core.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -35,9 +36,9 @@ public final class RowFormat {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int FIRST_WORD = 1;
-    private static final int LONG_BYTES = 10;
+    static final int LONG_BYTES = 10;
     private static final int ERROR_BYTES = 11;
-    private static final int FIRST_SHORT_BYTES = 16;
+    static final int FIRST_SHORT_BYTES = 16;
     private static final int MAX_SHORT_BYTES = 255 - FIRST_SHORT_BYTES;
 
     private RowFormat() {}
@@ -105,7 +106,7 @@ public final class RowFormat {
         return at + 1 + width;
     }
 
-    /** Writes a {@link #BYTES} or {@link #ERROR} value, and returns the offset after it. */
+    /** Writes a {@link #BYTES} or {@link #ERROR} value at the end of what a buffer holds, and returns the offset after it. */
     public static int putPayload(byte[] row, int at, byte tag, byte[] payload, int offset, int length) {
         if (tag == BYTES && length <= MAX_SHORT_BYTES) {
             row[at] = (byte) (FIRST_SHORT_BYTES + length);
@@ -114,7 +115,7 @@ public final class RowFormat {
             INTS.set(row, at + 1, length);
         }
         int start = payloadOffset(row, at);
-        System.arraycopy(payload, offset, row, start, length);
+        Bytes.append(payload, offset, row, start, length);
         return start + length;
     }
 }

@@ -143,6 +143,49 @@ public final class Vector {
         return RowFormat.skip(encoded, at);
     }
 
+    /** Sets the first {@code size} rows from the values in its own heap that begin at {@code starts}, and moves those past them. */
+    public void decode(int[] starts, int size) {
+        byte[] encoded = heap;
+        for (int row = 0; row < size; row++) {
+            int at = starts[row];
+            int header = encoded[at] & 0xFF;
+            if (header >= RowFormat.FIRST_SHORT_BYTES) {
+                int length = header - RowFormat.FIRST_SHORT_BYTES;
+                tags[row] = RowFormat.BYTES;
+                words[row] = (at + 1L) << Integer.SIZE | length;
+                starts[row] = at + 1 + length;
+            } else if (header > RowFormat.NULL && header < RowFormat.LONG_BYTES) {
+                tags[row] = RowFormat.WORD;
+                words[row] = RowFormat.word(encoded, at);
+                starts[row] = at + header;
+            } else {
+                starts[row] = setEncoded(row, encoded, at);
+            }
+        }
+    }
+
+    /** A bound on the room that writing its first values takes. */
+    long mostEncodedBytes(int size) {
+        long bytes = (long) size * RowFormat.SLACK;
+        for (int row = 0; heap.length > 0 && row < size; row++) {
+            bytes += payloadBytes(row);
+        }
+        return bytes;
+    }
+
+    /** Writes a value at the end of what a buffer holds, and returns the new end. */
+    int encode(int row, byte[] out, int at) {
+        byte tag = tags[row];
+        if (tag == RowFormat.WORD) {
+            return RowFormat.putWord(out, at, words[row]);
+        }
+        if (tag == RowFormat.NULL) {
+            out[at] = RowFormat.NULL;
+            return at + 1;
+        }
+        return RowFormat.putPayload(out, at, tag, heap, offset(row), length(row));
+    }
+
     /** The values at the first {@code count} of {@code rows}, where a negative row gives NULL. No bytes are copied. */
     public Vector gather(int[] rows, int count) {
         Vector result = new Vector(count, heap);

@@ -56,9 +56,7 @@ public record Layout(int width, int[] places) {
 
     private static Vector decodeColumn(byte[] data, int[] starts, int size) {
         Vector values = Vector.over(data, size);
-        for (int row = 0; row < size; row++) {
-            starts[row] = values.setEncoded(row, data, starts[row]);
-        }
+        values.decode(starts, size);
         return values;
     }
 }

@@ -30,17 +30,7 @@ public final class PackedRows {
         for (int i = 0; i < vectors.length; i++) {
             vectors[i] = chunk.vector(columns[i]);
         }
-        bytes.clear();
-        for (int row = 0; row < chunk.size(); row++) {
-            for (int i = 0; i < keyColumns; i++) {
-                bytes.add(vectors[i], row);
-            }
-            keyLengths[row] = bytes.length() - starts[row];
-            for (int i = keyColumns; i < vectors.length; i++) {
-                bytes.add(vectors[i], row);
-            }
-            starts[row + 1] = bytes.length();
-        }
+        bytes.clear().addRows(vectors, chunk.size(), keyColumns, starts, keyLengths);
         for (int row = 0; row < chunk.size(); row++) {
             hashes[row] = Hashing.hash(bytes.data(), starts[row], keyLengths[row]);
         }

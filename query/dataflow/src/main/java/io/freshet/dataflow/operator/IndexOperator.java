@@ -33,19 +33,21 @@ public final class IndexOperator extends Operator {
     /** The columns of a stored row: the key, and then the others. */
     private final int[] stored;
 
+    private final boolean isUnique;
     private final List<Boolean> nullsMatch;
     private final Sieve sieve;
     private final PackedRows packed;
-    private final KeyChange[] keyChanges = new KeyChange[Chunk.CAPACITY];
     private final boolean[] unmatchable = new boolean[Chunk.CAPACITY];
     private final List<Listener> listeners = new ArrayList<>();
 
-    public IndexOperator(Op.Index index, Columns columns, Workspace workspace) {
+    /** {@code isUnique} is a hint that a key has one row at most, between steps. */
+    public IndexOperator(Op.Index index, boolean isUnique, Columns columns, Workspace workspace) {
         this.rows = workspace.store().index();
         this.stored = IntStream.concat(
                         index.keys().stream().mapToInt(Integer::intValue),
                         columns.live().stream().filter(column -> !index.keys().contains(column)))
                 .toArray();
+        this.isUnique = isUnique;
         this.nullsMatch = index.nullsMatch();
         this.sieve = new Sieve(columns.input());
         this.packed = new PackedRows(stored, index.keys().size());
@@ -60,6 +62,7 @@ public final class IndexOperator extends Operator {
         packed.pack(chunk);
         findUnmatchable(chunk);
         rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
+        KeyChange[] keyChanges = new KeyChange[chunk.size()];
         for (int row = 0; row < chunk.size(); row++) {
             keyChanges[row] = unmatchable[row] ? KeyChange.NEITHER : store(row, chunk.diffs()[row]);
         }
@@ -72,6 +75,9 @@ public final class IndexOperator extends Operator {
     /** Adds a join, which must not feed any that was added before. */
     void listen(Listener listener) {
         listeners.add(listener);
+        if (isUnique && listeners.size() > 1) {
+            rows.expectRepeatedSearches();
+        }
     }
 
     RowIndex rows() {

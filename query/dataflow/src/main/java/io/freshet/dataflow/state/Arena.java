@@ -61,7 +61,9 @@ final class Arena {
     /** Frees a record, given the size that it was allocated with. */
     void free(int record, int bytes) {
         int sizeClass = sizeClass(units(bytes));
-        freeBySize = IntArrays.grow(freeBySize, sizeClass + 1);
+        if (sizeClass >= freeBySize.length) {
+            freeBySize = IntArrays.grow(freeBySize, sizeClass + 1);
+        }
         putInt(record, 0, freeBySize[sizeClass]);
         freeBySize[sizeClass] = record;
     }

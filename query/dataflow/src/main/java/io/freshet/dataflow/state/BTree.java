@@ -40,7 +40,6 @@ final class BTree implements RankedBag, Tape.Part {
 
     private TreeKey[] waitingKeys = {};
     private final long[] waitingDiffs = new long[BATCH];
-    private final TreePage[] waitingPages = new TreePage[BATCH];
     private int waiting;
 
     /** Keeps the compiler from dropping loads that only warm the cache. */
@@ -177,10 +176,10 @@ final class BTree implements RankedBag, Tape.Part {
     }
 
     private void addWaiting() {
-        findWaitingLeaves();
+        TreePage[] leaves = findWaitingLeaves();
         int shape = reshapes;
         for (int i = 0; i < waiting; i++) {
-            TreePage leaf = waitingPages[i];
+            TreePage leaf = leaves[i];
             if (shape == reshapes && leaf.size > CAPACITY / 4 && leaf.size < CAPACITY - 1) {
                 addToLeaf(leaf, waitingKeys[i], waitingDiffs[i]);
             } else {
@@ -190,7 +189,9 @@ final class BTree implements RankedBag, Tape.Part {
         waiting = 0;
     }
 
-    private void findWaitingLeaves() {
+    private TreePage[] findWaitingLeaves() {
+        // Stores into a new array skip the collector's write barrier, whose fence would keep the misses apart.
+        TreePage[] waitingPages = new TreePage[waiting];
         Arrays.fill(waitingPages, root);
         long sum = 0;
         while (!waitingPages[0].isLeaf()) {
@@ -205,6 +206,7 @@ final class BTree implements RankedBag, Tape.Part {
             }
         }
         touched = sum;
+        return waitingPages;
     }
 
     private void addFromRoot(TreeKey key, long diff) {

@@ -25,8 +25,8 @@ abstract sealed class Changes implements Tape.Part permits SortedChanges, Hashed
 
     abstract LayerCursor cursor();
 
-    /** Hints that strings which start with these hashes are about to be added or sought. */
-    void prefetch(long[] hashes, int count) {}
+    /** Hints that strings which start with these hashes are about to be added or, with {@code sought}, searched for. */
+    void prefetch(long[] hashes, int count, boolean sought) {}
 
     final long bytes() {
         return memory.bytes();

@@ -1,35 +1,46 @@
 package io.freshet.dataflow.state;
 
+import static io.freshet.dataflow.state.SortedChain.HEADER;
+import static io.freshet.dataflow.state.SortedChain.NEXT;
+import static io.freshet.dataflow.state.SortedChain.STRING;
 import static io.freshet.dataflow.state.StateStore.NONE;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.ObjLongConsumer;
 
 /**
  * Changes to strings that start with a hash. Buckets are in the order of the hashes, and a change is just put at the front of
- * its bucket's chain, which is sorted when it is read. A bucket that gets many, as a hot key's does, moves to the tree.
+ * its bucket's chain, which is sorted when it is read. A long chain, such as a hot key's, moves to the tree only if it changes again
+ * after that, since many are never searched.
  */
 final class HashedChanges extends Changes {
-    // A record is the next of its chain, its string's length above a byte for its count, and the string.
-    private static final int NEXT = 0;
-    private static final int HEADER = 4;
-    private static final int STRING = 8;
     private static final int LONGEST_STRING = 1 << 20;
 
-    // A bucket is its first record, then its chain's length, and then two bits for each of its hashes.
+    // A bucket is its first record, then its chain's length up to that of a long one, and then two bits for each of its hashes.
     private static final int LENGTH_SHIFT = Integer.SIZE;
-    private static final int LONGEST_CHAIN = 15;
+    private static final int LONG_CHAIN = 15;
     private static final int SIGNATURE_SHIFT = LENGTH_SHIFT + 4;
     private static final long IN_TREE = -1;
 
     private static final int USUAL_CHAIN = 2;
 
+    /** So many chains are walked side by side, so that their cache misses overlap. */
+    private static final int WALKED_TOGETHER = 64;
+
     private final Arena arena = new Arena(memory);
     private final ByteArrayList moved = new ByteArrayList(0);
+
+    /** The long chains that have been searched since they last changed, by bucket. Only the owner's thread uses it. */
+    private final Int2ObjectMap<SortedChain> searched = new Int2ObjectOpenHashMap<>(0);
+
     private final int firstBuckets;
     private long[] buckets = {0};
     private long chained;
+
+    /** The sum of the lengths that the buckets show. More buckets would not shorten a hot key's chain. */
+    private long crowd;
 
     /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
     @SuppressWarnings("UnusedVariable")
@@ -43,12 +54,14 @@ final class HashedChanges extends Changes {
 
     @Override
     void add(ByteArrayList string, long diff) {
-        if (chained >= 2L * USUAL_CHAIN * buckets.length || buckets.length < firstBuckets) {
+        if (crowd >= 2L * USUAL_CHAIN * buckets.length || buckets.length < firstBuckets) {
             grow(Math.max(2, Math.ceilDiv(firstBuckets, buckets.length)));
         }
         int hash = LayerCursor.prefixOf(string.elements(), string.size());
-        int at = HashFilter.partOf(hash, buckets.length);
-        if (lengthOf(buckets[at]) == LONGEST_CHAIN || diff != (byte) diff || string.size() > LONGEST_STRING) {
+        int at = bucketOf(hash);
+        if ((lengthOf(buckets[at]) == LONG_CHAIN && (buckets[at] == IN_TREE || searched.containsKey(at)))
+                || diff != (byte) diff
+                || string.size() > LONGEST_STRING) {
             moveToTree(at);
             tree.add(string, diff);
             return;
@@ -73,18 +86,12 @@ final class HashedChanges extends Changes {
 
     @Override
     void forEach(ObjLongConsumer<ByteArrayList> visitor) {
-        ChainCursor chain = new ChainCursor();
-        int[] next = {0};
+        Sweep chains = new Sweep(visitor);
         tree.forEach((inTree, count) -> {
-            int at = HashFilter.partOf(LayerCursor.prefixOf(inTree.elements(), inTree.size()), buckets.length);
-            for (; next[0] < at; next[0]++) {
-                chain.visit(buckets[next[0]], visitor);
-            }
+            chains.visitUpTo(bucketOf(LayerCursor.prefixOf(inTree.elements(), inTree.size())));
             visitor.accept(inTree, count);
         });
-        for (; next[0] < buckets.length; next[0]++) {
-            chain.visit(buckets[next[0]], visitor);
-        }
+        chains.visitUpTo(buckets.length);
     }
 
     /** It serves only {@link SummingCursor#seekStart}, since it may end after the sought string's hash. */
@@ -94,12 +101,22 @@ final class HashedChanges extends Changes {
     }
 
     @Override
-    void prefetch(long[] hashes, int count) {
+    void prefetch(long[] hashes, int count, boolean sought) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += buckets[HashFilter.partOf((int) hashes[i], buckets.length)];
+            sum += buckets[bucketOf((int) hashes[i])];
         }
         touched = sum;
+        if (sought && count > 1) {
+            int[] records = new int[count];
+            int chains = 0;
+            for (int i = 0; i < count; i++) {
+                long bucket = buckets[bucketOf((int) hashes[i])];
+                records[chains] = (int) bucket;
+                chains += lengthOf(bucket) < LONG_CHAIN && mayHave(bucket, (int) hashes[i]) ? 1 : 0;
+            }
+            walk(records, chains);
+        }
     }
 
     @Override
@@ -107,6 +124,7 @@ final class HashedChanges extends Changes {
         tree.transfer(tape);
         arena.transfer(tape);
         chained = tape.word(chained);
+        crowd = tape.word(crowd);
         int count = tape.number(buckets.length);
         if (tape.isLoading()) {
             setBuckets(count);
@@ -114,8 +132,20 @@ final class HashedChanges extends Changes {
         tape.words(buckets, count);
     }
 
+    private int bucketOf(int hash) {
+        return HashFilter.partOf(hash, buckets.length);
+    }
+
     private static int lengthOf(long bucket) {
-        return (int) (bucket >>> LENGTH_SHIFT) & LONGEST_CHAIN;
+        return (int) (bucket >>> LENGTH_SHIFT) & LONG_CHAIN;
+    }
+
+    private static int firstOf(long bucket) {
+        return bucket == IN_TREE ? NONE : (int) bucket;
+    }
+
+    private static boolean mayHave(long bucket, int hash) {
+        return (~bucket & signatureOf(hash)) == 0;
     }
 
     /** From the hash's low bits, since the high ones chose the bucket. */
@@ -125,31 +155,56 @@ final class HashedChanges extends Changes {
                 << SIGNATURE_SHIFT;
     }
 
+    /** Brings short chains into the cache, given their first records, which it overwrites. */
+    private void walk(int[] records, int count) {
+        for (int open = count; open > 0; ) {
+            for (int i = 0; i < open; i++) {
+                records[i] = arena.getInt(records[i], NEXT);
+            }
+            int stillOpen = 0;
+            for (int i = 0; i < open; i++) {
+                records[stillOpen] = records[i];
+                stillOpen += records[i] == NONE ? 0 : 1;
+            }
+            open = stillOpen;
+        }
+    }
+
     private void link(int record, int hash) {
-        int at = HashFilter.partOf(hash, buckets.length);
+        int at = bucketOf(hash);
         long bucket = buckets[at];
+        int added = lengthOf(bucket) == LONG_CHAIN ? 0 : 1;
         arena.putInt(record, NEXT, (int) bucket);
-        buckets[at] = ((bucket >>> LENGTH_SHIFT) + 1) << LENGTH_SHIFT | signatureOf(hash) | record;
+        buckets[at] = ((bucket >>> LENGTH_SHIFT) + added) << LENGTH_SHIFT | signatureOf(hash) | record;
+        crowd += added;
     }
 
     private void moveToTree(int at) {
-        for (int record = buckets[at] == IN_TREE ? NONE : (int) buckets[at]; record != NONE; chained--) {
+        if (buckets[at] == IN_TREE) {
+            return;
+        }
+        for (int record = (int) buckets[at]; record != NONE; chained--) {
             int next = arena.getInt(record, NEXT);
             moved.clear();
-            moved.addElements(0, arena.page(record), Arena.offset(record) + STRING, stringLength(record));
-            tree.add(moved, diffOf(record));
+            moved.addElements(
+                    0, arena.page(record), Arena.offset(record) + STRING, SortedChain.lengthOf(arena, record));
+            tree.add(moved, SortedChain.diffOf(arena, record));
             arena.free(record, STRING + moved.size());
             record = next;
         }
+        crowd -= lengthOf(buckets[at]);
         buckets[at] = IN_TREE;
+        searched.remove(at);
     }
 
     /** Each bucket becomes so many neighbours. */
     private void grow(int times) {
         long[] old = buckets;
         setBuckets(old.length * times);
-        for (int at = 0; at < old.length; at++) {
-            for (int record = old[at] == IN_TREE ? NONE : (int) old[at]; record != NONE; ) {
+        searched.clear();
+        crowd = 0;
+        for (long bucket : old) {
+            for (int record = firstOf(bucket); record != NONE; ) {
                 int next = arena.getInt(record, NEXT);
                 link(record, hashOf(record));
                 record = next;
@@ -158,8 +213,7 @@ final class HashedChanges extends Changes {
         // Only the neighbours that have strings in the tree stay there, or one early hot key would keep many from their
         // chains.
         tree.settle();
-        tree.forEach((string, _) -> buckets[
-                HashFilter.partOf(LayerCursor.prefixOf(string.elements(), string.size()), buckets.length)] = IN_TREE);
+        tree.forEach((string, _) -> buckets[bucketOf(LayerCursor.prefixOf(string.elements(), string.size()))] = IN_TREE);
     }
 
     private void setBuckets(int count) {
@@ -171,34 +225,49 @@ final class HashedChanges extends Changes {
         return arena.getBigEndianInt(record, STRING);
     }
 
-    private int stringLength(int record) {
-        return arena.getInt(record, HEADER) >>> Byte.SIZE;
+    /** Goes through the chains in order, on any thread. */
+    private final class Sweep {
+        private final ObjLongConsumer<ByteArrayList> visitor;
+        private final SortedChain chain = new SortedChain(arena);
+        private final ByteArrayList string = new ByteArrayList();
+        private final int[] firsts = new int[WALKED_TOGETHER];
+        private int next;
+
+        Sweep(ObjLongConsumer<ByteArrayList> visitor) {
+            this.visitor = visitor;
+        }
+
+        void visitUpTo(int end) {
+            for (; next < end; next++) {
+                if (next % WALKED_TOGETHER == 0) {
+                    walkAhead();
+                }
+                chain.of(firstOf(buckets[next]));
+                for (int place = 0; place < chain.size(); place++) {
+                    chain.copy(place, string);
+                    visitor.accept(string, chain.count(place));
+                }
+            }
+        }
+
+        private void walkAhead() {
+            int chains = 0;
+            for (int at = next; at < Math.min(next + WALKED_TOGETHER, buckets.length); at++) {
+                firsts[chains] = (int) buckets[at];
+                chains += buckets[at] != 0 && lengthOf(buckets[at]) < LONG_CHAIN ? 1 : 0;
+            }
+            walk(firsts, chains);
+        }
     }
 
-    private int diffOf(int record) {
-        return (byte) arena.getInt(record, HEADER);
-    }
-
-    private int compare(int record, byte[] other, int from, int length) {
-        int start = Arena.offset(record) + STRING;
-        return Arrays.compareUnsigned(
-                arena.page(record), start, start + stringLength(record), other, from, from + length);
-    }
-
-    private int compare(int record, int other) {
-        int order = Integer.compareUnsigned(hashOf(record), hashOf(other));
-        return order != 0
-                ? order
-                : compare(record, arena.page(other), Arena.offset(other) + STRING, stringLength(other));
-    }
-
-    /** Reads one chain in order, or else the tree. */
+    /** Reads one chain in order, or else the tree. It changes neither, since other searches may be open. */
     private final class ChainCursor extends TreeCursor {
-        private final int[] records = new int[LONGEST_CHAIN];
+        private final SortedChain own = new SortedChain(arena);
         private final ByteArrayList entry = new ByteArrayList();
-        private int size;
-        private int taken;
+        private SortedChain longChain = own;
+        private boolean isLong;
         private boolean inTree;
+        private int place;
 
         ChainCursor() {
             super(tree);
@@ -206,24 +275,30 @@ final class HashedChanges extends Changes {
 
         @Override
         boolean mayHave(int hash) {
-            return (~buckets[HashFilter.partOf(hash, buckets.length)] & signatureOf(hash)) == 0;
+            return HashedChanges.mayHave(buckets[bucketOf(hash)], hash);
         }
 
         @Override
         public boolean seek(ByteArrayList sought) {
             int hash = prefixOf(sought.elements(), sought.size());
-            long bucket = buckets[HashFilter.partOf(hash, buckets.length)];
-            inTree = bucket == IN_TREE;
+            int at = bucketOf(hash);
+            inTree = buckets[at] == IN_TREE;
             if (inTree) {
                 return super.seek(sought);
             }
-            size = 0;
-            taken = 0;
-            for (int record = (int) bucket; record != NONE; record = arena.getInt(record, NEXT)) {
-                if (hashOf(record) == hash && compare(record, sought.elements(), 0, sought.size()) >= 0) {
-                    insert(record);
+            isLong = lengthOf(buckets[at]) == LONG_CHAIN;
+            if (isLong) {
+                longChain = searched.computeIfAbsent(at, _ -> new SortedChain(arena).of((int) buckets[at]));
+            } else {
+                own.clear();
+                for (int record = (int) buckets[at]; record != NONE; record = arena.getInt(record, NEXT)) {
+                    if (hashOf(record) == hash) {
+                        own.add(record);
+                    }
                 }
+                own.sort();
             }
+            place = chain().placeOf(sought);
             return next();
         }
 
@@ -232,42 +307,16 @@ final class HashedChanges extends Changes {
             if (inTree) {
                 return super.next();
             }
-            while (taken < size) {
-                int record = records[taken++];
-                count = diffOf(record);
-                while (taken < size && compare(records[taken], record) == 0) {
-                    count += diffOf(records[taken++]);
-                }
-                if (count != 0) {
-                    length = stringLength(record);
-                    entry.size(length);
-                    key = entry.elements();
-                    System.arraycopy(arena.page(record), Arena.offset(record) + STRING, key, 0, length);
-                    return true;
-                }
+            if (place == chain().size()) {
+                return false;
             }
-            return false;
+            chain().copy(place, entry);
+            standAt(entry.elements(), entry.size(), chain().count(place++));
+            return true;
         }
 
-        void visit(long bucket, ObjLongConsumer<ByteArrayList> visitor) {
-            size = 0;
-            taken = 0;
-            for (int record = bucket == IN_TREE ? NONE : (int) bucket;
-                    record != NONE;
-                    record = arena.getInt(record, NEXT)) {
-                insert(record);
-            }
-            while (next()) {
-                visitor.accept(entry, count);
-            }
-        }
-
-        private void insert(int record) {
-            int at = size++;
-            for (; at > 0 && compare(records[at - 1], record) > 0; at--) {
-                records[at] = records[at - 1];
-            }
-            records[at] = record;
+        private SortedChain chain() {
+            return isLong ? longChain : own;
         }
     }
 }

@@ -93,6 +93,13 @@ final class HeapStore implements StateStore, Tape.Part {
     }
 
     @Override
+    public void expectBurst() {
+        if (spiller != null) {
+            spiller.expectBurst();
+        }
+    }
+
+    @Override
     public void stepEnded() {
         if (spiller != null) {
             spiller.stepEnded();

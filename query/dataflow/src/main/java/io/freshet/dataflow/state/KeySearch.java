@@ -30,7 +30,7 @@ final class KeySearch {
     }
 
     boolean next() {
-        return reader.next();
+        return reader.found().next();
     }
 
     LayerCursor found() {

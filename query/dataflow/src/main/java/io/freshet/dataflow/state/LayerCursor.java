@@ -34,6 +34,15 @@ abstract class LayerCursor implements SortedBag.Cursor {
         return (int) ((wordOf(string, length, 0) ^ Long.MIN_VALUE) >>> Integer.SIZE);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Storing the same array again would cost the collector's write barrier.
+    final void standAt(byte[] string, int stringLength, long itsCount) {
+        if (key != string) {
+            key = string;
+        }
+        length = stringLength;
+        count = itsCount;
+    }
+
     /** False if no entry has this {@link #prefix}. */
     boolean mayHave(int prefix) {
         return true;

@@ -65,7 +65,7 @@ final class PagedIndex implements RowIndex, Tape.Part {
     public KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
         int head = heads.find(row, offset, keyLength, keyHash);
         if (head == NONE) {
-            heads.insert(keyHash, create(row, offset, rowLength, diff));
+            addKey(row, offset, rowLength, keyHash, diff);
             return KeyChange.APPEARED;
         }
         if (heads.startsWith(head, row, offset, rowLength)) {
@@ -108,6 +108,18 @@ final class PagedIndex implements RowIndex, Tape.Part {
     @Override
     public void appendRow(int entry, RowBuilder out) {
         out.addEncoded(arena.page(entry), Arena.offset(entry) + ROW, arena.getInt(entry, LENGTH));
+    }
+
+    /** Adds the first row of a key, and gives its entry. */
+    int addKey(byte[] row, int offset, int length, int keyHash, long count) {
+        int entry = create(row, offset, length, count);
+        heads.insert(keyHash, entry);
+        return entry;
+    }
+
+    /** Whether any key has this hash. */
+    boolean hasHash(int hash) {
+        return heads.hasHash(hash);
     }
 
     boolean isEmpty() {

@@ -23,6 +23,9 @@ public interface RowIndex {
     /** Without this, an index on disk may say {@link KeyChange#NEITHER} of every change, which saves it a search. */
     default void reportKeyChanges() {}
 
+    /** Hints that a key seldom has more than one row, and is often sought several times in a pass. */
+    default void expectRepeatedSearches() {}
+
     KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff);
 
     default boolean has(byte[] key, int offset, int length, int hash) {

@@ -18,6 +18,10 @@ final class Spiller {
     private static final int CALLS_BETWEEN_REVIEWS = 256;
     private static final int MOST_TREES_WRITTEN = 2;
     private static final int MOST_MOVING = 2;
+    private static final int TIMES_IN_A_BURST = 4;
+
+    /** Other groups take the same transaction, and may need the cores for a few seconds more. */
+    private static final int STEPS_AFTER_A_BURST = 100;
 
     /** A merge starts beside another only if it is so many times smaller. Small ones then never wait for a big one. */
     private static final int MERGE_RATIO = 4;
@@ -67,6 +71,7 @@ final class Spiller {
     private final List<Hashed> hashed = new ArrayList<>();
     private final FilePrefetch prefetch = new FilePrefetch();
     private boolean filling = true;
+    private int burstSteps;
     private boolean untidy;
     private int calls;
 
@@ -109,8 +114,14 @@ final class Spiller {
         return FileSet.sum(files, CachedFile::cachedBytes);
     }
 
+    /** The step takes several passes. Moving state would lengthen it, so while there is room that is put off, as in a fill. */
+    void expectBurst() {
+        burstSteps = filling ? 0 : STEPS_AFTER_A_BURST;
+    }
+
     void stepEnded() {
-        untidy |= filling;
+        untidy |= filling || burstSteps == 1;
+        burstSteps = Math.max(0, burstSteps - 1);
         filling = false;
     }
 
@@ -227,10 +238,10 @@ final class Spiller {
         Optional<Hashed> toMove = hashed.stream()
                 .filter(each -> mayMove && !each.isMoving())
                 .filter(each ->
-                        each.hashedBytes() > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling)))
+                        each.hashedBytes() > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling || burstSteps > 0)))
                 .max(Comparator.comparingLong(Hashed::hashedBytes));
         Optional<SpillingBag> toWrite = bags.stream()
-                .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : usualBytes))
+                .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : usualBytes * (burstSteps > 0 ? TIMES_IN_A_BURST : 1)))
                 .max(Comparator.comparingLong(SpillingBag::changedBytes));
         boolean moves = toMove.isPresent()
                 && (!isShort

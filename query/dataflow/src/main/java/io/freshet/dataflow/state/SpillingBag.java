@@ -107,7 +107,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     /** Hints that strings which start with these hashes are about to be added or, with {@code sought}, searched for. */
     void prefetch(long[] hashes, int count, boolean sought) {
-        top.prefetch(hashes, count);
+        top.prefetch(hashes, count, sought);
         for (int i = 0; sought && count > 1 && i < files.all().size(); i++) {
             spiller.prefetch().fetch(files.all().get(i), hashes, count);
         }
@@ -263,14 +263,12 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
         /** As {@link SummingCursor#seekStart}. */
         boolean seekStart(ByteArrayList start) {
-            SummingCursor layers = sum();
-            cursor = layers;
-            return layers.seekStart(start);
+            return sum().seekStart(start);
         }
 
-        /** The entry that such a search is at. */
+        /** The entry that such a search is at, and goes on from. */
         LayerCursor found() {
-            return (LayerCursor) cursor;
+            return Check.notNull(sum, "the cursor of a search");
         }
 
         private SummingCursor sum() {

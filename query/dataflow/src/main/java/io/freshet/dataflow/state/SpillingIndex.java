@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.freshet.core.Bytes;
 import io.freshet.core.row.RowBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -20,6 +21,8 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     /** The entry of a search of the bag is the complement of its place here. Joins that feed each other nest theirs. */
     private final List<KeySearch> searches = new ArrayList<>();
 
+    private final FoundRows found;
+    private boolean keepsFound;
     private int openSearches;
     private boolean moving;
     private boolean reportsKeys;
@@ -29,6 +32,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         this.spiller = spiller;
         this.hashed = new PagedIndex(memory);
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
+        this.found = new FoundRows(store);
         spiller.add(this);
     }
 
@@ -38,9 +42,17 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     }
 
     @Override
+    public void expectRepeatedSearches() {
+        keepsFound = true;
+    }
+
+    @Override
     public void prefetch(long[] hashes, int count) {
         hashed.prefetch(hashes, count);
-        if (moving) {
+        if (moving && keepsFound) {
+            LongArrayList unknown = found.unknownAmong(hashes, count);
+            bag.prefetch(unknown.elements(), unknown.size(), true);
+        } else if (moving) {
             bag.prefetch(hashes, count, true);
         }
     }
@@ -61,6 +73,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
             return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
         }
         openSearches = 0;
+        found.forget();
         KeyChange change =
                 reportsKeys ? keyChange(row, offset, keyLength, rowLength, keyHash, diff) : KeyChange.NEITHER;
         bag.add(KeySearch.encode(entry, keyHash, row, offset, rowLength), diff);
@@ -69,21 +82,43 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public boolean has(byte[] key, int offset, int length, int hash) {
-        return hashed.has(key, offset, length, hash) || (moving && spareSearch().begin(key, offset, length, hash));
+        return hashed.has(key, offset, length, hash)
+                || (moving
+                        && (found.find(key, offset, length, hash) != StateStore.NONE
+                                || spareSearch().begin(key, offset, length, hash)));
     }
 
     @Override
     public int first(byte[] key, int offset, int length, int hash) {
         int first = hashed.first(key, offset, length, hash);
-        return first == StateStore.NONE && moving && spareSearch().begin(key, offset, length, hash)
-                ? ~openSearches++
-                : first;
+        if (first == StateStore.NONE && keepsFound) {
+            first = found.find(key, offset, length, hash);
+        }
+        return first == StateStore.NONE && moving ? firstInBag(key, offset, length, hash) : first;
+    }
+
+    private int firstInBag(byte[] key, int offset, int length, int hash) {
+        KeySearch search = spareSearch();
+        if (!search.begin(key, offset, length, hash)) {
+            return StateStore.NONE;
+        }
+        if (keepsFound && found.hasRoomFor(search)) {
+            int only = found.keepIfAlone(search, hash);
+            if (only != StateStore.NONE) {
+                return only;
+            }
+            search.begin(key, offset, length, hash);
+        }
+        return ~openSearches++;
     }
 
     @Override
     public int next(int entry) {
         if (entry > 0) {
             return hashed.next(entry);
+        }
+        if (FoundRows.isEntry(entry)) {
+            return StateStore.NONE;
         }
         if (searches.get(~entry).next()) {
             return entry;
@@ -94,6 +129,9 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public long count(int entry) {
+        if (FoundRows.isEntry(entry)) {
+            return found.count(entry);
+        }
         return entry > 0 ? hashed.count(entry) : searches.get(~entry).found().count;
     }
 
@@ -101,9 +139,11 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     public void appendRow(int entry, RowBuilder out) {
         if (entry > 0) {
             hashed.appendRow(entry, out);
+        } else if (FoundRows.isEntry(entry)) {
+            found.appendRow(entry, out);
         } else {
-            LayerCursor found = searches.get(~entry).found();
-            out.addEncoded(found.key, KeySearch.ROW_AT, found.length - KeySearch.ROW_AT);
+            LayerCursor row = searches.get(~entry).found();
+            out.addEncoded(row.key, KeySearch.ROW_AT, row.length - KeySearch.ROW_AT);
         }
     }
 
@@ -124,6 +164,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public boolean moveSome() {
+        found.forget();
         boolean any = !hashed.isEmpty();
         move(ROWS_MOVED_BETWEEN_PASSES);
         return any;
@@ -149,6 +190,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public void discard() {
         hashed.discard();
+        found.forget();
         bag.discard();
     }
 

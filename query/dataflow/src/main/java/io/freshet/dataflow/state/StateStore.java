@@ -53,6 +53,9 @@ public interface StateStore {
     /** Whether {@link #tidy} may have anything to do. */
     boolean isUntidy();
 
+    /** Says that this step takes several passes, so that work which can wait until it has ended should. */
+    void expectBurst();
+
     /** The first step is the fill, which may take more memory than later ones. */
     void stepEnded();
 

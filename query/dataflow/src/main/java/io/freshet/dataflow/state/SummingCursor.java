@@ -163,9 +163,7 @@ final class SummingCursor extends LayerCursor {
             }
         }
         summed = equal;
-        key = parts[nearest].key;
-        length = parts[nearest].length;
-        count = 0;
+        standAt(parts[nearest].key, parts[nearest].length, 0);
         for (; equal != 0; equal &= equal - 1) {
             count = Counts.add(count, parts[Long.numberOfTrailingZeros(equal)].count);
         }

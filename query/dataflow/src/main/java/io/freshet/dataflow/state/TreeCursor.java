@@ -34,9 +34,7 @@ class TreeCursor extends LayerCursor {
     private boolean moved(boolean found) {
         if (found) {
             cursor.copyKey(entry);
-            key = entry.elements();
-            length = entry.size();
-            count = cursor.count();
+            standAt(entry.elements(), entry.size(), cursor.count());
         }
         return found;
     }

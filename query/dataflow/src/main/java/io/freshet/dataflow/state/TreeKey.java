@@ -32,7 +32,9 @@ final class TreeKey {
         high = headWord(key.elements(), 0);
         low = headWord(key.elements(), Long.BYTES);
         if (length > HEAD_BYTES) {
-            tail = ByteArrays.grow(tail, length - HEAD_BYTES, 0);
+            if (length - HEAD_BYTES > tail.length) {
+                tail = ByteArrays.grow(tail, length - HEAD_BYTES, 0);
+            }
             key.getElements(HEAD_BYTES, tail, 0, length - HEAD_BYTES);
         }
         return this;
