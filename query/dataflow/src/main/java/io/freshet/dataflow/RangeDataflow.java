@@ -47,6 +47,12 @@ public interface RangeDataflow {
     List<byte[]> beginPass(boolean moreInput);
 
     /**
+     * The same for a pass that flushes nothing, and so needs no lockstep: each later stage may be given any of the messages that
+     * have been made for it. The rest must reach it, in the order in which each range made them, by the pass that completes the step.
+     */
+    List<byte[]> beginFreePass();
+
+    /**
      * Runs the next stage.
      *
      * @param received the messages that the ranges made for this one in the stage before, in any order; they may be

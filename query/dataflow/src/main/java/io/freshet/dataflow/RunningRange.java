@@ -42,6 +42,9 @@ final class RunningRange implements RangeDataflow {
 
     private boolean unfinished;
 
+    /** Whether this pass's messages may be taken in a later one, of which they must say nothing. */
+    private boolean isFree;
+
     RunningRange(Program program, List<Long> viewIds, KeyRange here, Limits limits) {
         this.program = program;
         this.viewIds = viewIds;
@@ -80,7 +83,21 @@ final class RunningRange implements RangeDataflow {
 
     @Override
     public List<byte[]> beginPass(boolean moreInput) {
+        isFree = false;
+        return begin(moreInput);
+    }
+
+    @Override
+    public List<byte[]> beginFreePass() {
+        isFree = true;
+        return begin(true);
+    }
+
+    private List<byte[]> begin(boolean moreInput) {
         Check.that(nextStage == 0, "a pass began in the middle of another");
+        if (moreInput) {
+            store.expectBurst();
+        }
         betweenPasses();
         unfinished = moreInput;
         return finishStage();
@@ -227,7 +244,7 @@ final class RunningRange implements RangeDataflow {
         BitSet news = evictions.evicted().cardinality() > announced ? evictions.evicted() : new BitSet();
         announced = evictions.evicted().cardinality();
         return messages.stream()
-                .map(parcels -> new StageMessage(unfinished, parcels, news).encode())
+                .map(parcels -> new StageMessage(unfinished && !isFree, parcels, news).encode())
                 .toList();
     }
 

@@ -10,7 +10,9 @@ import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.state.TestOverflow;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +26,10 @@ final class Ranges {
     private final Dataflow dataflow;
     private final Limits limits;
     private final List<RangeDataflow> ranges;
+
+    /** Messages by their stage and range. */
+    private final Map<List<Integer>, List<byte[]>> waiting = new HashMap<>();
+
     private long exchangedBytes;
 
     Ranges(Dataflow dataflow, int count, Limits limits) {
@@ -77,18 +83,40 @@ final class Ranges {
     boolean pass(boolean moreInput) {
         List<List<byte[]>> sent =
                 ranges.stream().map(range -> range.beginPass(moreInput)).toList();
-        while (!sent.getFirst().isEmpty()) {
-            List<List<byte[]>> before = sent;
-            before.forEach(messages -> messages.forEach(message -> exchangedBytes += message.length));
+        for (int stage = 1; !sent.getFirst().isEmpty(); stage++) {
+            for (List<byte[]> messages : sent) {
+                post(stage, messages);
+            }
+            int next = stage;
             sent = IntStream.range(0, ranges.size())
-                    .mapToObj(to -> ranges.get(to)
-                            .nextStage(before.stream().map(from -> from.get(to)).toList()))
+                    .mapToObj(to -> nextStage(next, to))
                     .toList();
         }
         boolean complete = ranges.getFirst().stepComplete();
         Check.that(
                 ranges.stream().allMatch(range -> range.stepComplete() == complete), "ranges disagree on a step's end");
         return complete;
+    }
+
+    /** Has one range run a pass by itself. */
+    void freePass(int any) {
+        int range = any % ranges.size();
+        List<byte[]> sent = ranges.get(range).beginFreePass();
+        for (int stage = 1; !sent.isEmpty(); stage++) {
+            post(stage, sent);
+            sent = nextStage(stage, range);
+        }
+    }
+
+    private void post(int stage, List<byte[]> messages) {
+        for (int to = 0; to < messages.size(); to++) {
+            exchangedBytes += messages.get(to).length;
+            waiting.computeIfAbsent(List.of(stage, to), _ -> new ArrayList<>()).add(messages.get(to));
+        }
+    }
+
+    private List<byte[]> nextStage(int stage, int range) {
+        return ranges.get(range).nextStage(waiting.remove(List.of(stage, range)));
     }
 
     void completeStep(Consumer<ViewDelta> output) {

@@ -162,6 +162,9 @@ class ViewFilesTest {
                 if (random.nextBoolean()) {
                     build.ranges.pass(true);
                 }
+                while (random.nextBoolean()) {
+                    build.ranges.freePass(random.nextInt(100));
+                }
             }
         }
         builds.forEach(build -> build.ranges.completeStep(build.contents));

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +66,7 @@ final class Lead {
     private final StepLength length;
     private final ReplayHorizon horizon;
     private final StandbyPause pause;
-    private final StepProgress progress = new StepProgress();
+    private final StepProgress progress;
     private final Timer announcer;
     private final Duration interval;
     private final int ranges;
@@ -87,7 +88,16 @@ final class Lead {
     private @Nullable Timer alarm;
     private long alarmNanos;
 
-    Lead(Env env, Run run, List<ViewDef> views, int branches, ReplayHorizon horizon, Runnable onProgress) {
+    /** {@code work} grows while the range gets on with a step. */
+    Lead(
+            Env env,
+            Run run,
+            List<ViewDef> views,
+            int branches,
+            ReplayHorizon horizon,
+            LongSupplier work,
+            Runnable onProgress) {
+        this.progress = new StepProgress(work);
         this.env = env;
         this.onProgress = onProgress;
         this.pace = new RunPace(env);

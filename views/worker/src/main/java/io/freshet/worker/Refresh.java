@@ -57,6 +57,8 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
         READING,
         /** The slices are at work. */
         COMPUTING,
+        /** They are at work on the early passes of a big step, and can be given more meanwhile. */
+        FLOWING,
         /** Waiting for the other ranges' rows. */
         EXCHANGING,
         /** This range has no more input for the step, but another has. */
@@ -135,6 +137,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
                         views,
                         range.count() * run.slices(),
                         new ReplayHorizon(step.frontier(), gate::replayed),
+                        slices::poolNanos,
                         this::onProgress)
                 : null;
         if (lead != null) {
@@ -172,7 +175,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
 
     /** What the range has cost since the last call. */
     RangeLoad measure() {
-        isReadingDue = state == State.COMPUTING;
+        isReadingDue = state == State.COMPUTING || state == State.FLOWING;
         if (!isReadingDue) {
             meter.readState();
         }
@@ -319,6 +322,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
     private boolean act() {
         return switch (state) {
             case READING -> read();
+            case FLOWING -> flow();
             case EXCHANGING -> nextStage();
             case HELPING -> beginPass(new StepInput.Portion(step, List.of(), false, false));
             case DELIVERING -> deliver();
@@ -339,6 +343,29 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
             slices.rest(step, then(() -> state = State.DELIVERING));
             return true;
         }
+        take(portion);
+        if (!portion.more() || !slices.canRunFreely()) {
+            return beginPass(portion);
+        }
+        slices.beginFreePasses(portion, priority(), this::onProgress, then(this::afterStages));
+        state = State.FLOWING;
+        return true;
+    }
+
+    /** The step's last input goes this way too, and then a pass in lockstep has only what is left. */
+    private boolean flow() {
+        exchange.sendOutput(slices.output());
+        StepInput.Portion portion =
+                state == State.FLOWING && moreInput && slices.takesFreePass(gate.passesAhead()) ? gate.poll() : null;
+        if (portion != null) {
+            take(portion);
+            slices.addFreePass(portion, priority());
+        }
+        return portion != null;
+    }
+
+    private void take(StepInput.Portion portion) {
+        moreInput = portion.more();
         for (StepInput.Chunk chunk : portion.chunks()) {
             meter.fed(chunk.input(), chunk.rows(), computed == 0);
             pace.fed(chunk.rows().size());
@@ -347,7 +374,6 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
             lead.onInputTaken(portion);
         }
         isBulk |= portion.more() || portion.bytes() > BULK_BYTES;
-        return beginPass(portion);
     }
 
     private boolean tidy() {
@@ -362,7 +388,6 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
     }
 
     private boolean beginPass(StepInput.Portion portion) {
-        moreInput = portion.more();
         slices.beginPass(portion, priority(), then(this::afterStages));
         return true;
     }

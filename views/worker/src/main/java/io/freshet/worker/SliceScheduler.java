@@ -82,6 +82,25 @@ final class SliceScheduler {
         }
     }
 
+    /** Does one slice's part of a job that has no rounds, on the calling thread of the pool. After a failure it does nothing. */
+    void workOnPool(Job job, int slice) {
+        takenAtNanos[slice] = env.cpuNanos();
+        attempt(job, slice);
+        long nanos = env.cpuNanos() - takenAtNanos[slice];
+        sliceNanos.addAndGet(slice, nanos);
+        poolNanos.addAndGet(nanos);
+    }
+
+    boolean hasFailed() {
+        return failure.get() != null;
+    }
+
+    /** What is to run on the loop for a job that has ended. */
+    Runnable endingOf(Runnable done) {
+        Throwable cause = failure.get();
+        return cause == null ? done : () -> onFailure.accept(cause);
+    }
+
     /** The CPU time that the slice has had, up to the last round that it ended. */
     long spentNanos(int slice) {
         return sliceNanos.get(slice);
@@ -142,14 +161,13 @@ final class SliceScheduler {
 
     /** Begins the job's next round, or ends the job and returns null. */
     private @Nullable Round after(Order order, Lane lane) {
-        Throwable cause = failure.get();
-        OptionalLong bytes = cause == null ? order.job.nextRound() : OptionalLong.empty();
+        OptionalLong bytes = hasFailed() ? OptionalLong.empty() : order.job.nextRound();
         if (bytes.isPresent()) {
             Round next = new Round(order);
             next.widenFor(bytes.getAsLong() * NANOS_PER_BYTE, slices);
             return next;
         }
-        Runnable ending = cause == null ? order.done : () -> onFailure.accept(cause);
+        Runnable ending = endingOf(order.done);
         if (lane == Lane.LOOP) {
             ending.run();
         } else {

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -42,24 +45,35 @@ final class Slices {
     /** What any slice has given up on, or all have been told to. One that begins a stage later needn't find it out for itself. */
     private volatile List<Long> evicted = List.of();
 
+    /** The pieces of output that have been made, and not yet removed. */
+    private final Queue<SliceOutput> output = new ConcurrentLinkedQueue<>();
+
+    private @Nullable FreePasses freePasses;
+
     private static final class Slice {
         final RangeDataflow dataflow;
+        final int number;
         final List<StepInput.Chunk> input = new ArrayList<>();
-        final List<byte[]> received = new ArrayList<>();
+
+        /** For each stage after the first, what has been sent to it. Any slice's thread may add to these. */
+        final List<Queue<byte[]>> received;
+
+        int stage;
 
         /** What its last stage has for each slice of the whole run. It is empty between passes. */
         List<byte[]> sent = List.of();
-
-        @Nullable
-        RangeOutput output;
 
         boolean isFilled;
 
         int evictionsPassedOn;
         int evictionsTaken;
 
-        Slice(RangeDataflow dataflow) {
+        Slice(RangeDataflow dataflow, int number, int stages) {
             this.dataflow = dataflow;
+            this.number = number;
+            this.received = Stream.<Queue<byte[]>>generate(ConcurrentLinkedQueue::new)
+                    .limit(stages - 1L)
+                    .toList();
         }
     }
 
@@ -71,25 +85,55 @@ final class Slices {
         this.memory = memory;
         this.scheduler = new SliceScheduler(env, count, onFailure);
         this.slices = IntStream.range(0, count)
-                .mapToObj(slice -> new Slice(group.open(
-                        range.index() * count + slice,
-                        memory.limitsOf(
-                                slice, new Timesheet.Clocks(env::nanoTime, () -> scheduler.runningNanos(slice))))))
+                .mapToObj(slice -> {
+                    int number = range.index() * count + slice;
+                    Timesheet.Clocks clocks = new Timesheet.Clocks(env::nanoTime, () -> scheduler.runningNanos(slice));
+                    return new Slice(group.open(number, memory.limitsOf(slice, clocks)), number, group.stages());
+                })
                 .toList();
     }
 
     /** Runs a pass up to its end, or up to the first exchange with other ranges. */
     void beginPass(StepInput.Portion portion, Priority priority, Runnable done) {
         portion.chunks().forEach(chunk -> slices.get(chunk.slice()).input.add(chunk));
-        Frontier frontier = portion.moment().frontier();
-        Stages stages = new Stages(portion.moment(), slice -> {
-            if (frontier.has(Frontier.TIME)) {
-                slice.dataflow.setTime(frontier.position(Frontier.TIME));
-            }
-            feed(slice);
-            return slice.dataflow.beginPass(portion.more());
-        });
-        run(stages, portion.bytes(), priority, done);
+        // What free passes have left to be flushed isn't known, and is much.
+        long leastBytes = freePasses == null ? 0 : (long) count * PIECE_BYTES;
+        freePasses = null;
+        Stages stages = new Stages(
+                portion.moment(),
+                leastBytes,
+                slice -> fed(slice, portion.moment()).beginPass(portion.more()));
+        run(stages, Math.max(portion.bytes(), leastBytes), priority, done);
+    }
+
+    /** Whether it has several slices, and they are all of the run's. */
+    boolean canRunFreely() {
+        return count > 1 && range.count() == 1;
+    }
+
+    /**
+     * Starts a job of passes that flush nothing, which therefore need no lockstep: a slice takes whatever has been sent to it so far. What
+     * comes later waits for its next pass, of either kind. {@code onPass} is called when there may be room for another pass, or output.
+     */
+    void beginFreePasses(StepInput.Portion first, Priority priority, Runnable onPass, Runnable done) {
+        checkDisk();
+        freePasses = new FreePasses(
+                env,
+                scheduler,
+                count,
+                (place, input) -> freePass(slices.get(place), first.moment(), input),
+                onPass,
+                done);
+        freePasses.add(first.chunks(), priority);
+    }
+
+    /** Whether such a job is under way, and its slowest slice has fewer passes to do than this. */
+    boolean takesFreePass(int window) {
+        return freePasses != null && freePasses.hasRoom(window);
+    }
+
+    void addFreePass(StepInput.Portion portion, Priority priority) {
+        Check.notNull(freePasses, "a job of free passes").add(portion.chunks(), priority);
     }
 
     /** Whether the pass can go on only with the other ranges' rows. */
@@ -108,9 +152,9 @@ final class Slices {
     void nextStage(Moment step, List<List<byte[]>> fromPeers, Priority priority, Runnable done) {
         long bytes = handOver();
         for (List<byte[]> rows : fromPeers) {
-            bytes += receive(rows);
+            bytes += receive(rows, slices.getFirst().stage);
         }
-        run(new Stages(step, Slices::laterStage), bytes, priority, done);
+        run(new Stages(step, 0, Slices::laterStage), bytes, priority, done);
     }
 
     boolean stepComplete() {
@@ -130,17 +174,9 @@ final class Slices {
                 done);
     }
 
-    /** Removes the pieces of output that the last job made. */
+    /** Removes the pieces of output that have been made. It may be called during a job. */
     List<SliceOutput> output() {
-        List<SliceOutput> pieces = new ArrayList<>();
-        for (int place = 0; place < count; place++) {
-            Slice slice = slices.get(place);
-            if (slice.output != null) {
-                pieces.add(new SliceOutput(range.index() * count + place, slice.output));
-                slice.output = null;
-            }
-        }
-        return pieces;
+        return takeAll(output);
     }
 
     boolean hasMoreOutput() {
@@ -197,7 +233,12 @@ final class Slices {
         return env.cpuNanos() + scheduler.poolNanos();
     }
 
-    /** The part of that which each slice has had. */
+    /** It grows whenever a slice ends some work off the loop. */
+    long poolNanos() {
+        return scheduler.poolNanos();
+    }
+
+    /** The part of the range's CPU time which each slice has had. */
     long[] sliceNanos() {
         return IntStream.range(0, count).mapToLong(scheduler::spentNanos).toArray();
     }
@@ -208,12 +249,16 @@ final class Slices {
     }
 
     private void run(SliceScheduler.Job job, long bytes, Priority priority, Runnable done) {
+        checkDisk();
+        scheduler.run(job, bytes, priority, done);
+    }
+
+    private void checkDisk() {
         if (count > 1 && memory.isDiskCheckDue()) {
             memory.checkDisk(slices.stream()
                     .mapToLong(slice -> slice.dataflow.diskBytes())
                     .sum());
         }
-        scheduler.run(job, bytes, priority, done);
     }
 
     private void passOnEvictions(Slice slice) {
@@ -239,27 +284,64 @@ final class Slices {
         });
     }
 
+    private static RangeDataflow fed(Slice slice, Moment step) {
+        if (step.frontier().has(Frontier.TIME)) {
+            slice.dataflow.setTime(step.frontier().position(Frontier.TIME));
+        }
+        feed(slice);
+        slice.stage = 0;
+        return slice.dataflow;
+    }
+
     private static List<byte[]> laterStage(Slice slice) {
-        List<byte[]> sent = slice.dataflow.nextStage(slice.received);
-        slice.received.clear();
-        return sent;
+        return slice.dataflow.nextStage(takeAll(slice.received.get(slice.stage++)));
+    }
+
+    private static <T> List<T> takeAll(Queue<T> queue) {
+        List<T> all = new ArrayList<>();
+        for (T next = queue.poll(); next != null; next = queue.poll()) {
+            all.add(next);
+        }
+        return all;
+    }
+
+    private void freePass(Slice slice, Moment step, List<StepInput.Chunk> input) {
+        slice.input.addAll(input);
+        runStage(slice, step, each -> fed(each, step).beginFreePass());
+        while (!slice.sent.isEmpty()) {
+            receive(slice.sent, slice.stage);
+            runStage(slice, step, Slices::laterStage);
+        }
+    }
+
+    private void runStage(Slice slice, Moment step, Function<Slice, List<byte[]>> stage) {
+        passOnEvictions(slice);
+        slice.sent = stage.apply(slice);
+        List<Long> own = slice.dataflow.evicted();
+        if (own.size() > slice.evictionsTaken) {
+            slice.evictionsTaken = own.size();
+            evict(own);
+        }
+        if (slice.sent.isEmpty() && (slice.dataflow.stepComplete() || hasOutput(slice))) {
+            takeOutput(slice, step);
+        }
     }
 
     /** Gives each slice what those of this range have for it, and returns the size of that. */
     private long handOver() {
         long bytes = 0;
         for (Slice from : slices) {
-            bytes += receive(from.sent.subList(range.index() * count, (range.index() + 1) * count));
+            bytes += receive(from.sent.subList(range.index() * count, (range.index() + 1) * count), from.stage);
         }
         return bytes;
     }
 
-    private long receive(List<byte[]> bySlice) {
+    private long receive(List<byte[]> bySlice, int sendingStage) {
         long bytes = 0;
         for (int place = 0; place < count; place++) {
             byte[] rows = bySlice.get(place);
             if (rows.length > 0) {
-                slices.get(place).received.add(rows);
+                slices.get(place).received.get(sendingStage).add(rows);
                 bytes += rows.length;
             }
         }
@@ -281,7 +363,7 @@ final class Slices {
         return (slice.isFilled || slice.dataflow.stepComplete()) && slice.dataflow.hasOutput();
     }
 
-    private static void takeOutput(Slice slice, Moment step) {
+    private void takeOutput(Slice slice, Moment step) {
         RangeDataflow dataflow = slice.dataflow;
         List<RangeOutput.ViewChanges> changes = !dataflow.hasOutput()
                 ? List.of()
@@ -290,38 +372,32 @@ final class Slices {
                         .toList();
         boolean isLast = dataflow.stepComplete() && !dataflow.hasOutput();
         slice.isFilled |= isLast;
-        slice.output = new RangeOutput(step, changes, isLast, dataflow.evicted());
+        output.add(new SliceOutput(slice.number, new RangeOutput(step, changes, isLast, dataflow.evicted())));
     }
 
     /** The stages of a pass that need nothing from other ranges: all of them, or where there are others just one. */
     private final class Stages implements SliceScheduler.Job {
         private final Moment step;
+        private final long leastBytes;
         private Function<Slice, List<byte[]>> stage;
 
-        Stages(Moment step, Function<Slice, List<byte[]>> first) {
+        Stages(Moment step, long leastBytes, Function<Slice, List<byte[]>> first) {
+            this.leastBytes = leastBytes;
             this.step = step;
             this.stage = first;
         }
 
         @Override
         public void work(int place) {
-            Slice slice = slices.get(place);
-            passOnEvictions(slice);
-            slice.sent = stage.apply(slice);
-            List<Long> own = slice.dataflow.evicted();
-            if (own.size() > slice.evictionsTaken) {
-                slice.evictionsTaken = own.size();
-                evict(own);
-            }
-            if (slice.sent.isEmpty() && (slice.dataflow.stepComplete() || hasOutput(slice))) {
-                takeOutput(slice, step);
-            }
+            runStage(slices.get(place), step, stage);
         }
 
         @Override
         public OptionalLong nextRound() {
             stage = Slices::laterStage;
-            return range.count() == 1 && awaitsPeers() ? OptionalLong.of(handOver()) : OptionalLong.empty();
+            return range.count() == 1 && awaitsPeers()
+                    ? OptionalLong.of(Math.max(handOver(), leastBytes))
+                    : OptionalLong.empty();
         }
     }
 }

@@ -33,6 +33,8 @@ final class StepInput {
     /** A big step is computed in passes of about this much input for each slice, and twice that at least. */
     private static final int SLICE_PASS_BYTES = 256 << 10;
 
+    private static final int MOST_PASSES_AHEAD = 6;
+
     /** A replica reads a snapshot about as fast as this many slices take it. */
     private static final int SLICES_A_SNAPSHOT = 4;
 
@@ -182,6 +184,11 @@ final class StepInput {
             steps.remove();
         }
         return new Portion(step.moment, chunks, more, step.idle);
+    }
+
+    /** How many passes' input the slices may hold, beside what is read ahead here. */
+    int passesAhead() {
+        return Math.clamp(env.mapMemoryBytes() / 16 / passBytes, 2, MOST_PASSES_AHEAD);
     }
 
     /** How far the source's replica was when it was last heard from, if it has been. */

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /** How a run is getting on with the oldest of its steps that the stores don't have yet, for its standbys to know. */
 final class StepProgress {
@@ -30,7 +31,6 @@ final class StepProgress {
         final long from;
         final long to;
         long beganNanos;
-        long lastInputNanos;
         long rows;
         boolean isComputed;
 
@@ -43,6 +43,15 @@ final class StepProgress {
 
     private final Deque<Step> steps = new ArrayDeque<>();
 
+    private final LongSupplier work;
+    private long workSeen;
+    private long workedNanos;
+
+    /** {@code work} grows while the run gets on with a step. */
+    StepProgress(LongSupplier work) {
+        this.work = work;
+    }
+
     void released(long from, long to, long nowNanos) {
         steps.add(new Step(from, to, nowNanos));
     }
@@ -52,7 +61,7 @@ final class StepProgress {
         for (Step step : steps) {
             if (step.to == version) {
                 step.rows += rows;
-                step.lastInputNanos = nowNanos;
+                workedNanos = nowNanos;
             }
         }
     }
@@ -70,12 +79,15 @@ final class StepProgress {
         while (!steps.isEmpty() && steps.getFirst().isComputed && !owed.test(steps.getFirst().to)) {
             steps.removeFirst();
         }
+        long workNow = work.getAsLong();
+        workedNanos = workNow == workSeen ? workedNanos : nowNanos;
+        workSeen = workNow;
         Step step = steps.peekFirst();
         if (step == null || nowNanos - step.beganNanos < LONG_NANOS) {
             return Optional.empty();
         }
         boolean keepsPace = step.rows >= BIG_ROWS
-                && nowNanos - step.lastInputNanos <= PASS_NANOS
+                && nowNanos - workedNanos <= PASS_NANOS
                 && nowNanos - step.beganNanos <= PASS_NANOS + step.rows * NANOS_A_ROW;
         return Optional.of(new Report(step.from, step.to, !step.isComputed && !keepsPace));
     }

@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StepProgressTest {
     private static final long MS = 1_000_000;
 
-    private final StepProgress progress = new StepProgress();
+    private long work;
+    private final StepProgress progress = new StepProgress(() -> work);
 
     @ParameterizedTest
     @CsvSource({"50000, false", "10000, true", "10, true"})
@@ -20,6 +21,16 @@ class StepProgressTest {
             progress.inputTaken(2, rowsAPass, millis * MS);
         }
         assertThat(progress.report(_ -> true, 2000 * MS)).contains(new StepProgress.Report(1, 2, late));
+    }
+
+    @Test
+    void workThatGoesOnAfterTheLastInputKeepsAStepInTime() {
+        progress.released(1, 2, 0);
+        progress.inputTaken(2, 1_000_000, 100 * MS);
+        work++;
+        assertThat(progress.report(_ -> true, 600 * MS)).contains(new StepProgress.Report(1, 2, false));
+        assertThat(progress.report(_ -> true, 1200 * MS)).contains(new StepProgress.Report(1, 2, false));
+        assertThat(progress.report(_ -> true, 1400 * MS)).contains(new StepProgress.Report(1, 2, true));
     }
 
     @Test

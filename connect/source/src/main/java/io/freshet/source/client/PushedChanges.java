@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PushedChanges implements SourceChanges.Reader {
     private static final int INLINE_BYTES = 384 << 10;
     private static final int TASK_BYTES = 1 << 20;
-    private static final int TASKS_AHEAD = 3;
+    private static final int TASKS_AHEAD = 6;
 
     /** With more, rows can be far bigger than the log, and only a replica's reads bound their chunks. */
     private static final int MOST_PADDING_BYTES = 64;

@@ -18,7 +18,8 @@ import java.util.function.ObjLongConsumer;
 final class HashedChanges extends Changes {
     private static final int LONGEST_STRING = 1 << 20;
 
-    // A bucket is its first record, then its chain's length up to that of a long one, and then two bits for each of its hashes.
+    // A bucket is its first record, then its chain's length up to that of a long one, and then two bits for each of its
+    // hashes.
     private static final int LENGTH_SHIFT = Integer.SIZE;
     private static final int LONG_CHAIN = 15;
     private static final int SIGNATURE_SHIFT = LENGTH_SHIFT + 4;
@@ -213,7 +214,8 @@ final class HashedChanges extends Changes {
         // Only the neighbours that have strings in the tree stay there, or one early hot key would keep many from their
         // chains.
         tree.settle();
-        tree.forEach((string, _) -> buckets[bucketOf(LayerCursor.prefixOf(string.elements(), string.size()))] = IN_TREE);
+        tree.forEach(
+                (string, _) -> buckets[bucketOf(LayerCursor.prefixOf(string.elements(), string.size()))] = IN_TREE);
     }
 
     private void setBuckets(int count) {

@@ -137,7 +137,8 @@ final class SortedChain {
     }
 
     private int compare(int record, int other) {
-        int order = Integer.compareUnsigned(arena.getBigEndianInt(record, STRING), arena.getBigEndianInt(other, STRING));
+        int order =
+                Integer.compareUnsigned(arena.getBigEndianInt(record, STRING), arena.getBigEndianInt(other, STRING));
         return order != 0
                 ? order
                 : compare(record, arena.page(other), Arena.offset(other) + STRING, lengthOf(arena, other));

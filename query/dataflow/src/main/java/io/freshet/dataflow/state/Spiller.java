@@ -237,11 +237,12 @@ final class Spiller {
         boolean mayMove = isShort || hashed.stream().filter(Spiller::isLeaving).count() < MOST_MOVING;
         Optional<Hashed> toMove = hashed.stream()
                 .filter(each -> mayMove && !each.isMoving())
-                .filter(each ->
-                        each.hashedBytes() > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling || burstSteps > 0)))
+                .filter(each -> each.hashedBytes()
+                        > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling || burstSteps > 0)))
                 .max(Comparator.comparingLong(Hashed::hashedBytes));
         Optional<SpillingBag> toWrite = bags.stream()
-                .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : usualBytes * (burstSteps > 0 ? TIMES_IN_A_BURST : 1)))
+                .filter(bag -> bag.changedBytes()
+                        > (isShort ? leastBytes : usualBytes * (burstSteps > 0 ? TIMES_IN_A_BURST : 1)))
                 .max(Comparator.comparingLong(SpillingBag::changedBytes));
         boolean moves = toMove.isPresent()
                 && (!isShort

@@ -1,9 +1,9 @@
 package io.freshet.dataflow.state;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.freshet.core.Bytes;
 import io.freshet.core.row.RowBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
