@@ -36,7 +36,9 @@ DIRECTIONS = ["", "", "DESC", "NULLS FIRST", "DESC NULLS LAST"]
 
 draw = random.Random(int(os.environ.get("SEED", 1)))
 server = Postgres(settings=["fsync=off", "jit=off"])
-cluster = Cluster("--sources", "a", "--workers", "2", *[f"--set={each}" for each in os.environ.get("SETTINGS", "").split()])
+cluster = Cluster(
+    "--sources", "a", "--workers", "2", *[f"--set={each}" for each in os.environ.get("SETTINGS", "").split()]
+)
 oracle, admin = server.connect(), cluster.connect()
 
 
@@ -85,7 +87,9 @@ def condition(column, following):
         f"({column}, {following}) IN (({one}, {constant(following)}), ({two}, {constant(following)}))",
     ]
     if column != "a":
-        forms.append(f"{column} {draw.choice(['=', '=', order])} {draw.choice(['ANY', 'ANY', 'ALL'])} (ARRAY[{one}, {two}])")
+        forms.append(
+            f"{column} {draw.choice(['=', '=', order])} {draw.choice(['ANY', 'ANY', 'ALL'])} (ARRAY[{one}, {two}])"
+        )
     if column in "tuc":
         forms.append(f"{column} LIKE '{draw.choice(['a', 'a ', 'é', LONG])}%'")
     return draw.choice(forms)
@@ -151,7 +155,9 @@ def session(gateway):
     return cluster.connect(gateway, options=options, prepare_threshold=0), server.connect(options=options)
 
 
-commit(f"CREATE TABLE $T (k int, id int, {', '.join(f'{name} {each[0]}' for name, each in COLUMNS.items())}, PRIMARY KEY (k, id))")
+commit(
+    f"CREATE TABLE $T (k int, id int, {', '.join(f'{name} {each[0]}' for name, each in COLUMNS.items())}, PRIMARY KEY (k, id))"
+)
 for first in range(0, ROWS, 2000):
     commit(f"INSERT INTO $T VALUES {rows(range(first, min(ROWS, first + 2000)))}")
 oracle.execute("CREATE INDEX ON t (id); ANALYZE; CREATE PUBLICATION p FOR TABLE t")

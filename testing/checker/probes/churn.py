@@ -1,9 +1,10 @@
 """Three sessions make, replace, rename and drop views, plain views and functions, while PostgreSQL rewrites their tables and nodes fail.
 
-Every so often all stop. Each view must then catch up, and equal what PostgreSQL makes of the exported definitions. So it must after a
+No moment may show a view over a definition that has been replaced. Every so often all stop. Each view must then catch up, and equal what PostgreSQL makes of the exported definitions. So it must after a
 restart of all nodes. SEED, ROUNDS and SETTINGS (NAME=VALUE, with spaces between) vary the run.
 """
 
+import itertools
 import os
 import random
 import threading
@@ -14,14 +15,15 @@ import psycopg
 from harness import Cluster, Postgres, attempt, until, verdict
 from versions import ALARMS, Trial
 
-ROWS = 20_000
+ROWS = 8000
 TABLES = ["s.t", "s.parted", "s.keyless", "a.own"]
 NAMES = [f"{schema}.v{n}" for schema in ("public", "x") for n in range(6)]
+NUMBERS = itertools.count(1000)
 
 seed = int(os.environ.get("SEED", 1))
 server = Postgres(settings=["fsync=off", "logical_decoding_work_mem=64kB", "deadlock_timeout=50ms"])
 up = server.connect()
-up.execute(f"""CREATE SCHEMA s; CREATE SCHEMA a; CREATE TABLE s.t (k int PRIMARY KEY, v int); CREATE TABLE a.own (LIKE s.t);
+up.execute("""CREATE SCHEMA s; CREATE SCHEMA a; CREATE TABLE s.t (k int PRIMARY KEY, v int); CREATE TABLE a.own (LIKE s.t);
     CREATE TABLE s.keyless (LIKE s.t); ALTER TABLE s.keyless REPLICA IDENTITY FULL;
     CREATE TABLE s.parted (LIKE s.t INCLUDING ALL) PARTITION BY RANGE (k);
     CREATE TABLE s.low PARTITION OF s.parted FOR VALUES FROM (0) TO (1000);
@@ -61,16 +63,38 @@ def views():
     return {} if isinstance(listed, str) else dict(sorted(listed))
 
 
-def query(draw, inputs):
+def query(draw, inputs, kind):
+    """A materialized view's `lineage` numbers its own definition, and holds the lineages of those that it reads."""
     one, other, n = draw.choice(inputs), draw.choice(inputs), draw.randrange(100)
-    return draw.choice(
+    left, right = ("''" if name in TABLES else f"{alias}.lineage" for name, alias in ((one, "l"), (other, "r")))
+    columns, lineage, rest = draw.choice(
         [
-            f"SELECT k, v + {n} AS v FROM {one}",
-            f"SELECT k, f(v) AS v FROM {one} WHERE k % 3 > 0",
-            f"SELECT k % 500 AS k, max(v) + {n} AS v FROM {one} GROUP BY 1",
-            f"SELECT l.k, (l.v + coalesce(r.v, {n})) % 99991 AS v FROM {one} l LEFT JOIN {other} r USING (k)",
+            (f"k, v + {n} AS v", left, ""),
+            ("k, f(v) AS v", left, "WHERE k % 3 > 0"),
+            (f"k % 500 AS k, max(v) + {n} AS v", f"max({left})", "GROUP BY 1"),
+            (
+                f"l.k, (l.v + coalesce(r.v, {n})) % 99991 AS v",
+                f"{left} || coalesce({right}, '')",
+                f"LEFT JOIN {other} r USING (k)",
+            ),
         ]
     )
+    own = "" if kind == "VIEW" else f"{next(NUMBERS)} "
+    return f"SELECT {columns}, left('{own}' || {lineage}, 500) AS lineage FROM {one} l {rest}"
+
+
+def check_lineages():
+    """At one moment, every definition that went into a view is some view's own."""
+    listing = "SELECT oid, relnamespace::regnamespace || '.' || relname FROM pg_class WHERE relkind = 'm' ORDER BY 1"
+    before = send(listing, 3000)
+    if isinstance(before, str) or not before:
+        return
+    shown = send(" UNION ALL ".join(f"SELECT lineage FROM {name} WHERE k = 1" for _, name in before), 1000)
+    if not isinstance(shown, str) and send(listing, 3000) == before:
+        lineages = [lineage.split() for (lineage,) in shown]
+        outcomes["moments checked"] += 1
+        if stale := {number for each in lineages for number in each} - {each[0] for each in lineages}:
+            problems.append(f"definitions {stale} are gone, and still show in {lineages}")
 
 
 def define(draw):
@@ -82,9 +106,9 @@ def define(draw):
     swap = f"""ALTER {kind} {name} RENAME TO aside; ALTER {known.get(other, kind)} {other} RENAME TO {bare[name]};
         ALTER {kind} {name.split(".")[0]}.aside RENAME TO {bare[other]}"""
     choices = [
-        *[f"CREATE MATERIALIZED VIEW {new} AS {query(draw, inputs)}"] * 3,
-        f"CREATE VIEW {new} AS {query(draw, inputs)}",
-        *[f"CREATE OR REPLACE {kind} {name} AS {query(draw, inputs)}"] * 3,
+        *[f"CREATE MATERIALIZED VIEW {new} AS {query(draw, inputs, 'MATERIALIZED VIEW')}"] * 3,
+        f"CREATE VIEW {new} AS {query(draw, inputs, 'VIEW')}",
+        *[f"CREATE OR REPLACE {kind} {name} AS {query(draw, inputs, kind)}"] * 3,
         f"CREATE OR REPLACE FUNCTION f(v int) RETURNS int RETURN v + {draw.randrange(100)}",
         f"ALTER {kind} {name} RENAME TO {bare[new]}",
         f"ALTER {kind} {name} SET SCHEMA {new.split('.')[0]}",
@@ -138,7 +162,7 @@ def differences():
             if statement.startswith(("CREATE MAT", "CREATE VIEW", "CREATE FUNC", "CREATE SCHEMA", "SET search")):
                 up.execute(statement.replace("MATERIALIZED ", ""))
         for name in views():
-            summary = f"SELECT count(*), sum(k::bigint * v) FROM {name}"
+            summary = f"SELECT count(*), sum(k::bigint * v), max(lineage) FROM {name}"
             expected, got = up.execute(summary).fetchall(), attempt(db, summary)
             outcomes["views compared"] += 1
             if got != expected:
@@ -158,6 +182,7 @@ for number in range(int(os.environ.get("ROUNDS", 3))):
         trial.repeat(lambda draw=draw: define(draw), 0.15)
     trial.repeat(lambda draw=draws[3]: write(draw), 0.03)
     trial.repeat(lambda draw=draws[4], own=server.connect(): migrate(draw, own), 2.5)  # noqa: B008
+    trial.repeat(check_lineages, 0.05)
     roles = ["capture", "controller", "worker", "worker", "store", "gateway"]
     trial.repeat(lambda draw=draws[5], trial=trial, roles=roles: trial.strike(draw, roles), 2)
     time.sleep(25)
