@@ -94,6 +94,11 @@ public interface Env extends Executor {
                 _ -> done.run());
     }
 
+    /** Like {@link #offload(Supplier, Consumer)}, on a thread that gives way to the loops when cores are short. */
+    default <T extends @Nullable Object> void offloadBulk(Supplier<T> work, Consumer<T> done) {
+        offload(work, done);
+    }
+
     /** The process's threads for computing. Work that blocks belongs in {@link #offload}. */
     Pool pool();
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A map that a {@link Storage} may move to disk. Until then it is a plain map on the heap, at no further cost. From then
  * on the heap has only the changes since its last spill.
  */
-public final class SpillingMap implements RowMap, Spillable {
+public final class SpillingMap implements RowMap {
     private RowMap rows;
 
     /** Null until the map first spills. */
@@ -184,7 +184,7 @@ public final class SpillingMap implements RowMap, Spillable {
         }
     }
 
-    @Override
+    /** About how much of the heap it takes. */
     public long heapBytes() {
         long bytes = (lower == null ? Layer.of(rows) : new Layer(rows, lower.removed)).heapBytes();
         for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
@@ -193,7 +193,6 @@ public final class SpillingMap implements RowMap, Spillable {
         return bytes;
     }
 
-    @Override
     public @Nullable DiskMap onDisk() {
         return lower == null || lower.spilled == null ? null : lower.spilled.files().map;
     }

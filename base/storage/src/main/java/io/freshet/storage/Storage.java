@@ -7,9 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,12 +31,6 @@ public final class Storage {
 
     private static final int MOST_PACKED_SHARE = 4;
 
-    /** Past this many, tenants of any size share a volume. Each takes a dozen of the files that a gateway's clients need too. */
-    private static final int MANY_VOLUMES = 16;
-
-    /** Spilling less would free no more than it takes to find it again. */
-    private static final int LEAST_TENANT_BYTES = 4 << 10;
-
     /** The maps are measured whenever this share of the memory has been written. */
     private static final int MEASURED_SHARE = 32;
 
@@ -47,11 +39,11 @@ public final class Storage {
 
     private final Env env;
     private final LongSupplier limit;
-    private final List<Spillable.Owner> owners = new ArrayList<>();
+    private final List<MapOwner> owners = new ArrayList<>();
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
     private final Packs packs = new Packs();
-    private Volume shared = new Volume();
+
     private Set<DiskMap> onDisk = Set.of();
     private Runnable onShrunk = () -> {};
 
@@ -84,11 +76,7 @@ public final class Storage {
 
     /** Looks after this owner's maps until the result is run. */
     public Runnable watch(MapOwner owner) {
-        return watchSpillables(owner);
-    }
 
-    /** Like {@link #watch}, for an owner of more than maps. */
-    public Runnable watchSpillables(Spillable.Owner owner) {
         owners.add(owner);
         return () -> owners.remove(owner);
     }
@@ -153,7 +141,7 @@ public final class Storage {
 
     private void measure() {
         Census census = new Census();
-        owners.forEach(owner -> owner.forEachSpillable(census));
+        owners.forEach(owner -> owner.forEachMap(census));
         limitBytes = limit.getAsLong();
         heapBytes = census.heapBytes;
         unmeasuredBytes = 0;
@@ -176,42 +164,15 @@ public final class Storage {
         if (!waitingSaves.isEmpty()) {
             busy = true;
             waitingSaves.remove().run();
-        } else if (heapBytes > limitBytes && census.biggest instanceof SpillingMap map) {
-            spill(census, map);
-        } else if (heapBytes > limitBytes
-                && census.biggest instanceof Tenant tenant
-                && census.biggestBytes >= LEAST_TENANT_BYTES) {
-            spill(census, tenant);
-        } else if (!moveOutOfSparseVolume(census)) {
+        } else if (heapBytes > limitBytes && census.biggest != null) {
+            spill(census, census.biggest);
+        } else {
             pack(packs.stragglers(census.packable));
         }
     }
 
     private boolean isWorthFiles(Census census) {
         return census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE;
-    }
-
-    private void spill(Census census, Tenant biggest) {
-        Volume volume = biggest.volume();
-        if (volume == null) {
-            volume = isWorthFiles(census) && onDisk.size() < MANY_VOLUMES ? new Volume() : shared;
-        }
-        busy = true;
-        biggest.spillInto(volume, env, this::onIdle);
-    }
-
-    private boolean moveOutOfSparseVolume(Census census) {
-        if (shared.isSparse(census.bytesIn(shared))) {
-            shared = new Volume();
-        }
-        for (Map.Entry<Volume, List<Tenant>> tenants : census.tenants.entrySet()) {
-            if (tenants.getKey().isSparse(census.bytesIn(tenants.getKey()))) {
-                busy = true;
-                tenants.getValue().getFirst().spillInto(shared, env, this::onIdle);
-                return true;
-            }
-        }
-        return false;
     }
 
     private void spill(Census census, SpillingMap biggest) {
@@ -240,7 +201,7 @@ public final class Storage {
         }
     }
 
-    private static final class Census implements Consumer<Spillable> {
+    private static final class Census implements Consumer<SpillingMap> {
         final Set<DiskMap> onDisk = new HashSet<>();
 
         /** The maps that have no files of their own, and aren't empty. */
@@ -252,21 +213,10 @@ public final class Storage {
         long biggestBytes;
 
         @Nullable
-        Spillable biggest;
-
-        final Map<Volume, List<Tenant>> tenants = new LinkedHashMap<>();
-
-        long bytesIn(Volume volume) {
-            return tenants.getOrDefault(volume, List.of()).stream()
-                    .mapToLong(Tenant::byteSize)
-                    .sum();
-        }
+        SpillingMap biggest;
 
         @Override
-        public void accept(Spillable map) {
-            if (map instanceof Tenant tenant && tenant.volume() != null) {
-                tenants.computeIfAbsent(tenant.volume(), _ -> new ArrayList<>()).add(tenant);
-            }
+        public void accept(SpillingMap map) {
             bytes += map.byteSize();
             long inMemory = map.heapBytes();
             heapBytes += inMemory;
@@ -276,9 +226,9 @@ public final class Storage {
             }
             DiskMap spilled = map.onDisk();
             boolean ownsFiles = true;
-            if (map instanceof SpillingMap rows && !rows.hasOwnFiles() && (spilled != null || inMemory > 0)) {
+            if (!map.hasOwnFiles() && (spilled != null || inMemory > 0)) {
                 ownsFiles = false;
-                packable.add(rows);
+                packable.add(map);
             }
             if (spilled != null && (onDisk.add(spilled) || !ownsFiles)) {
                 spilledBytes += map.byteSize();

@@ -7,14 +7,15 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.delivery.Backlog;
 import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.mirror.follow.ShardFeeds;
 import io.freshet.mirror.follow.WarmUp;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.StoreInspector;
@@ -46,8 +47,18 @@ final class LoopMirror implements Mirror {
     }
 
     @Override
-    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top, Frontier atLeast) {
-        return read(view, filter, top, atLeast, null);
+    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast) {
+        return read(view, filter, wanted, atLeast, null);
+    }
+
+    @Override
+    public CompletableFuture<ViewContents.Outlook> explain(ViewDef view, Expr condition, Wanted wanted) {
+        ViewRef ref = ViewRef.of(view);
+        ShardFeeds loop = loops.of(ref);
+        Explanation question =
+                new Explanation(condition, Filter.compile(view, condition), wanted, new CompletableFuture<>());
+        loop.env().execute(() -> loop.of(ref).submit(ref, question.filter().keyColumns(), question));
+        return question.answer();
     }
 
     @Override
@@ -95,7 +106,7 @@ final class LoopMirror implements Mirror {
     }
 
     private CompletableFuture<ViewRows> read(
-            ViewDef view, Expr condition, Top top, Frontier atLeast, @Nullable Moment pinned) {
+            ViewDef view, Expr condition, Wanted wanted, Frontier atLeast, @Nullable Moment pinned) {
         Filter filter;
         try {
             filter = Filter.compile(view, condition);
@@ -104,7 +115,7 @@ final class LoopMirror implements Mirror {
         }
         ViewRef ref = ViewRef.of(view);
         ShardFeeds loop = loops.of(ref);
-        Read read = new Read(loop.env(), view, condition, filter, top, atLeast, pinned, new CompletableFuture<>());
+        Read read = new Read(view, condition, filter, wanted, atLeast, pinned, new CompletableFuture<>());
         loop.env().execute(() -> loop.of(ref).submit(ref, filter.keyColumns(), read));
         return read.answer();
     }
@@ -118,7 +129,7 @@ final class LoopMirror implements Mirror {
         }
 
         @Override
-        public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top) {
+        public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted) {
             if (!moment.frontier().hasAll(view.sources())) {
                 return CompletableFuture.failedFuture(new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
@@ -127,7 +138,7 @@ final class LoopMirror implements Mirror {
                                 + moment.frontier().sources()));
             }
             Moment own = moment.restrict(view.sources());
-            return LoopMirror.this.read(view, filter, top, own.frontier(), own);
+            return LoopMirror.this.read(view, filter, wanted, own.frontier(), own);
         }
 
         @Override

@@ -3,10 +3,12 @@ package io.freshet.mirror;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
+import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Access;
+import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import io.freshet.store.ViewStatus;
 import java.util.Map;
@@ -18,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * the filter's, or 42P01 if the view has been dropped or replaced.
  *
  * <p>A filter is a boolean over the view's columns, without parameters or {@code now()}; {@code Exprs.TRUE} keeps every
- * row. Conjuncts of the form {@code column = constant} are answered from an index.
+ * row. {@link Access} chooses how its rows are found.
  */
 public interface Mirror {
     /** Runs a task once the mirror has finished what it is doing, if it is the caller, and otherwise now. */
@@ -36,11 +38,14 @@ public interface Mirror {
      * @param atLeast a frontier to wait for; entries for other sources are ignored
      */
     default CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Frontier atLeast) {
-        return read(view, filter, Top.ALL, atLeast);
+        return read(view, filter, Wanted.ALL, atLeast);
     }
 
-    /** The same, but rows that are not among the {@code top} may be left out. They come in no particular order. */
-    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top, Frontier atLeast);
+    /** The same, but rows that are not {@code wanted} may be left out. They come in no particular order. */
+    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast);
+
+    /** How such a read would find its rows now. It waits as a read does until the mirror has the view. */
+    CompletableFuture<ViewContents.Outlook> explain(ViewDef view, Expr filter, Wanted wanted);
 
     /** Keeps the versions at this moment readable until the pin is closed. */
     Pin pin(Moment moment);

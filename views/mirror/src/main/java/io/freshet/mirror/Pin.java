@@ -1,8 +1,8 @@
 package io.freshet.mirror;
 
 import io.freshet.expr.Expr;
-import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Wanted;
 import java.util.concurrent.CompletableFuture;
 
 /** One moment at which any number of views can be read: a read-only transaction's. */
@@ -12,10 +12,10 @@ public interface Pin extends AutoCloseable {
      * fails with 40001 if the moment lacks one of the view's sources or the view has no version at it.
      */
     default CompletableFuture<ViewRows> read(ViewDef view, Expr filter) {
-        return read(view, filter, Top.ALL);
+        return read(view, filter, Wanted.ALL);
     }
 
-    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top);
+    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted);
 
     @Override
     void close();

@@ -9,15 +9,12 @@ import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.LazyRows;
-import io.freshet.mirror.contents.Query;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.IndexScan;
-import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
-import io.freshet.runtime.Env;
+import io.freshet.plan.read.Wanted;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +25,10 @@ import org.jspecify.annotations.Nullable;
  * @param pinned the moment to read at, with that frontier; or null for the view's latest
  */
 record Read(
-        Env env,
         ViewDef definition,
         Expr condition,
         Filter filter,
-        Top top,
+        Wanted wanted,
         Frontier atLeast,
         @Nullable Moment pinned,
         CompletableFuture<ViewRows> answer)
@@ -44,27 +40,18 @@ record Read(
                 || (pinned == null && view.isClosed())) {
             return false;
         }
-        IndexScan scan = view.contents().chooseIndex(definition, condition, top).orElse(null);
-        if (scan == null && !view.prepare(filter)) {
-            return false;
-        }
-        List<RowBatch> all = pinned == null && scan == null && filter.keepsEveryRow()
-                ? view.contents().lazyRows()
-                : null;
-        if (all != null) {
-            answer.complete(new ViewRows(latest, all, 0));
-            return true;
-        }
         switch (pinned == null ? new Past.Known(Changes.NONE) : view.since(atLeast)) {
             case Past.Recalling _ -> {
                 return false;
             }
-            case Past.Known(Changes later) ->
-                run(
-                        scan == null
-                                ? new Query(filter, view.contents().candidates(filter), later)
-                                : view.contents().query(scan, filter, top.rows(), later),
-                        pinned == null ? latest : pinned);
+            case Past.Known(Changes later) -> {
+                CompletableFuture<List<RowBatch>> rows =
+                        view.contents().read(condition, filter, wanted, later, () -> !answer.isDone());
+                if (rows == null) {
+                    return false;
+                }
+                pass(rows, pinned == null ? latest : pinned);
+            }
             case Past.Unknown _ ->
                 fail(new SqlError(
                         SqlState.SERIALIZATION_FAILURE,
@@ -102,8 +89,8 @@ record Read(
         answer.completeExceptionally(error.toException());
     }
 
-    private void run(Query query, Moment moment) {
-        var _ = query.run(env, () -> !answer.isDone()).whenComplete((rows, failure) -> {
+    private void pass(CompletableFuture<List<RowBatch>> read, Moment moment) {
+        var _ = read.whenComplete((rows, failure) -> {
             if (failure == null) {
                 answer.complete(new ViewRows(moment, rows, LazyRows.heapBytes(rows)));
             } else {

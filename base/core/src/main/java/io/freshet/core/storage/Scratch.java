@@ -5,7 +5,7 @@ public interface Scratch {
     /** An empty map. */
     DiskMap newMap();
 
-    /** Says that a map has been let go, so that its files are freed soon and not at the collector's leisure. */
+    /** Says that a map or a mapped file has been let go, so that its files are freed soon and not at the collector's leisure. */
     void reclaimMaps();
 
     /** How many more bytes fit on the disk. */

@@ -8,6 +8,9 @@ import io.freshet.core.storage.ScratchFile;
 import io.freshet.runtime.disk.DiskException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,9 @@ public final class ChannelFile implements ScratchFile {
     private static final Executor READ_AHEAD = Executors.newFixedThreadPool(
             READERS, Thread.ofPlatform().daemon().name("read-ahead-", 1).factory());
 
+    private static final Cleaner CLEANER = Cleaner.create();
+    private static final AtomicBoolean MAPPED = new AtomicBoolean();
+
     private final Path path;
     private final FileChannel channel;
 
@@ -48,6 +55,10 @@ public final class ChannelFile implements ScratchFile {
     public ChannelFile(Path path) throws IOException {
         this.path = path;
         this.channel = FileChannel.open(path, CREATE, READ, WRITE);
+    }
+
+    static boolean anyWereMapped() {
+        return MAPPED.get();
     }
 
     Path path() {
@@ -95,6 +106,18 @@ public final class ChannelFile implements ScratchFile {
         AtomicInteger next = new AtomicInteger(1);
         for (int reader = 1; reader < Math.min(count, READERS); reader++) {
             READ_AHEAD.execute(() -> readAhead(wanted, next, Math.min(length, SHORT_READ_BYTES)));
+        }
+    }
+
+    @Override
+    public MemorySegment map(long length) {
+        MAPPED.set(true);
+        try (channel) {
+            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, length, Arena.ofAuto());
+            CLEANER.register(bytes.scope(), this::close);
+            return bytes;
+        } catch (IOException e) {
+            throw new DiskException("cannot map " + path + ": " + e, e);
         }
     }
 

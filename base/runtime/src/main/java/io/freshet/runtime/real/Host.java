@@ -41,6 +41,7 @@ final class Host implements AdminService.Controls {
     final Map<String, Server<?, ?>> servers = new ConcurrentHashMap<>();
     final List<NettyEnv> loops = new CopyOnWriteArrayList<>();
     final ExecutorService offloaded;
+    final ExecutorService offloadedBulk;
     final ThreadPool pool;
 
     private final Consumer<Throwable> onFailure;
@@ -61,6 +62,8 @@ final class Host implements AdminService.Controls {
         this.pool = new ThreadPool(self.name(), this::guard);
         this.offloaded = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name(self.name() + "/offload-", 1).factory());
+        this.offloadedBulk =
+                Executors.newCachedThreadPool(Niceness.threads(self.name() + "/heavy-", ThreadPool.BULK_NICENESS));
     }
 
     /** Runs the node's own code, of which any failure is the end of the node. */

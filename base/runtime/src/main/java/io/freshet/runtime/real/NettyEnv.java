@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -144,7 +145,16 @@ public final class NettyEnv implements Env {
 
     @Override
     public <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> done) {
-        host.offloaded.execute(() -> host.guard(() -> {
+        offload(host.offloaded, work, done);
+    }
+
+    @Override
+    public <T extends @Nullable Object> void offloadBulk(Supplier<T> work, Consumer<T> done) {
+        offload(host.offloadedBulk, work, done);
+    }
+
+    private <T extends @Nullable Object> void offload(Executor threads, Supplier<T> work, Consumer<T> done) {
+        threads.execute(() -> host.guard(() -> {
             T result = work.get();
             execute(() -> done.accept(result));
         }));

@@ -99,6 +99,7 @@ public final class NodeProcess implements AutoCloseable {
         loops.forEach(loop -> loop.eventLoop().terminationFuture().awaitUninterruptibly());
         host.pool.close();
         host.offloaded.close();
+        host.offloadedBulk.close();
         folderLock.close();
         closed.countDown();
     }

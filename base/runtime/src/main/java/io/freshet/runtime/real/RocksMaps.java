@@ -102,7 +102,7 @@ final class RocksMaps {
 
     /** The delay lets the images of a dropped map go too, and makes one collection serve many maps. */
     void reclaimSoon() {
-        if (folders.get() > 0 && !reclaiming.getAndSet(true)) {
+        if (anyWereMade() && !reclaiming.getAndSet(true)) {
             after(RECLAIM_DELAY_SECONDS, () -> {
                 reclaiming.set(false);
                 long collection = collections.incrementAndGet();
@@ -116,8 +116,13 @@ final class RocksMaps {
         }
     }
 
+    /** Mapped files are freed by the collector too. */
+    private boolean anyWereMade() {
+        return folders.get() > 0 || ChannelFile.anyWereMapped();
+    }
+
     private void collect() {
-        for (int i = 0; i < CYCLES_TO_RECLAIM && folders.get() > 0; i++) {
+        for (int i = 0; i < CYCLES_TO_RECLAIM; i++) {
             System.gc();
         }
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ThreadPool implements Pool {
     /** A fifth of a loop's share of a busy core, and a fourteenth. With less, the collector would wait long for them to stop. */
-    private static final int BULK_NICENESS = 7;
+    static final int BULK_NICENESS = 7;
 
     private static final int SPARE_NICENESS = 12;
     private static final long IDLE_SECONDS = 60;

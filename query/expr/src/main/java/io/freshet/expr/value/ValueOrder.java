@@ -102,6 +102,26 @@ public final class ValueOrder {
         }
     }
 
+    /** The same for the value whose encoding starts at this offset. */
+    public void appendSortKey(byte[] row, int at, ByteArrayList out) {
+        if (RowFormat.tag(row, at) == RowFormat.NULL) {
+            out.add((byte) (1 + nullRank));
+            return;
+        }
+        out.add((byte) 1);
+        int start = out.size();
+        if (kind.isPlainWord()) {
+            SortKeys.appendLong(RowFormat.word(row, at), out);
+        } else if (plainBytes) {
+            SortKeys.appendBytes(row, RowFormat.payloadOffset(row, at), RowFormat.payloadLength(row, at), out);
+        } else {
+            type.appendSortKey(Datum.decode(row, at), out);
+        }
+        if (direction < 0) {
+            SortKeys.invert(out, start);
+        }
+    }
+
     private int compareWords(long left, long right) {
         if (kind == TypeKind.NUMERIC) {
             return directed(Numerics.compareWords(left, right));

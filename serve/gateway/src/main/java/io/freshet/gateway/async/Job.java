@@ -59,7 +59,7 @@ public final class Job {
         return wait;
     }
 
-    /** Runs heavy work on another thread. Whatever it throws fails the future, not the node. */
+    /** Runs heavy work on another thread, which gives way to the loops. Whatever it throws fails the future, not the node. */
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
         return offload(() -> Effort.until(this::checkpoint, work), newWait());
     }
@@ -71,7 +71,7 @@ public final class Job {
     }
 
     private <T> CompletableFuture<T> offload(Supplier<T> work, CompletableFuture<T> wait) {
-        env.offload(
+        env.offloadBulk(
                 () -> Futures.attempt(() -> CompletableFuture.completedFuture(Allowance.within(work))),
                 result -> Futures.forward(result, wait));
         return wait;

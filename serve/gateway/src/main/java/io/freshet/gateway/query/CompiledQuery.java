@@ -7,8 +7,9 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
-import io.freshet.plan.SortKey;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Wanted;
+import io.freshet.plan.read.WantedRows;
 import io.freshet.source.Operation;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
@@ -36,9 +37,6 @@ public final class CompiledQuery {
     /** The whole of {@link #plan}, if that is a projection of one input. It is empty if no column changes. */
     final @Nullable List<Evaluator> projection;
 
-    /** As much of the query's order as is one of its only input's columns, if the query is such a projection. */
-    final List<SortKey> inputOrder;
-
     /** The leaves of {@link #plan} that have the rows of a followed table, which may hold an ERROR in place of a value. */
     final Set<Plan> followed;
 
@@ -48,7 +46,7 @@ public final class CompiledQuery {
     private final BitSet testedHere;
     private final Map<Leaf, Plan> placeholders = new HashMap<>();
 
-    private record Leaf(Plan scan, Expr filter, BitSet read) {}
+    private record Leaf(Plan scan, Expr filter, BitSet read, Wanted wanted) {}
 
     /** Compiles a query. A view that is not {@code stored} is computed from its definition. */
     public CompiledQuery(Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
@@ -62,7 +60,10 @@ public final class CompiledQuery {
         this.stored = stored;
         this.offset = Evaluator.compile(select.offset());
         this.limit = Evaluator.compile(select.limit());
-        this.plan = extract(Pushdown.apply(select.plan()), ColumnUse.all(select.plan()));
+        this.plan = extract(
+                Pushdown.apply(select.plan()),
+                ColumnUse.all(select.plan()),
+                new Wanted.First(select.order(), Input.View.LIMIT));
         this.views = inputs.stream()
                 .filter(Input.View.class::isInstance)
                 .map(input -> ((Input.View) input).view())
@@ -74,7 +75,6 @@ public final class CompiledQuery {
                 .map(Map.Entry::getValue)
                 .collect(Collectors.toSet());
         this.projection = projection(plan);
-        this.inputOrder = projection == null ? List.of() : inputOrder(plan, select.order());
     }
 
     /** The same query, but no source or mirror gets a condition that reads one of these parameters, as it might look for its value. */
@@ -100,48 +100,36 @@ public final class CompiledQuery {
         return Integer.parseInt(((Plan.SystemScan) placeholder).name());
     }
 
-    /** Replaces the leaves, and the filters directly on them. Of the node's columns, only {@code read} are used. */
-    private Plan extract(Plan node, BitSet read) {
+    /** Replaces the leaves, and the filters directly on them. Of the node's columns, only {@code read} are used, and of its rows the {@code wanted}. */
+    private Plan extract(Plan node, BitSet read, Wanted wanted) {
         return switch (node) {
             case Plan.ViewScan scan
-            when !stored.test(view(scan)) -> extract(view(scan).plan(), read);
-            case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> filtered(input, predicate, read);
-
-            case Plan leaf when isLeaf(leaf) -> placeholder(leaf, Exprs.TRUE, read);
-            case Plan.TopK top when top.isFence() -> top.mapInputs(input -> extract(input, read));
+            when !stored.test(view(scan)) -> extract(view(scan).plan(), read, wanted);
+            case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> filtered(input, predicate, read, wanted);
+            case Plan leaf when isLeaf(leaf) -> placeholder(leaf, Exprs.TRUE, read, wanted);
+            case Plan.TopK top when top.isFence() -> top.mapInputs(input -> extract(input, read, wanted));
             // Here any column may break a tie.
-            case Plan.TopK _, Plan.Window _ -> node.mapInputs(input -> extract(input, ColumnUse.all(input)));
+            case Plan.TopK _, Plan.Window _ ->
+                node.mapInputs(input -> extract(input, ColumnUse.all(input), WantedRows.ofInput(node, wanted)));
             default -> {
                 Iterator<BitSet> used = ColumnUse.ofInputs(node, read).iterator();
-                yield node.mapInputs(input -> extract(input, used.next()));
+                yield node.mapInputs(input -> extract(input, used.next(), WantedRows.ofInput(node, wanted)));
             }
         };
     }
 
-    private Plan filtered(Plan leaf, Expr predicate, BitSet read) {
+    private Plan filtered(Plan leaf, Expr predicate, BitSet read, Wanted wanted) {
         List<Expr> own = Exprs.conjuncts(predicate).stream()
                 .filter(test ->
                         Exprs.anyMatch(test, part -> part instanceof Expr.Param param && testedHere.get(param.index())))
                 .toList();
         if (own.isEmpty()) {
-            return placeholder(leaf, predicate, read);
+            return placeholder(leaf, predicate, read, wanted);
         }
         Expr rest = Exprs.and(Exprs.conjuncts(predicate).stream()
                 .filter(test -> !own.contains(test))
                 .toList());
-        return new Plan.Filter(placeholder(leaf, rest, plus(read, List.of(predicate))), predicate);
-    }
-
-    private static List<SortKey> inputOrder(Plan plan, List<SortKey> order) {
-        if (!(plan instanceof Plan.Project project)) {
-            return order;
-        }
-        List<Expr> outputs = project.outputs();
-        return order.stream()
-                .takeWhile(key -> outputs.get(key.column()) instanceof Expr.Column)
-                .map(key -> new SortKey(
-                        ((Expr.Column) outputs.get(key.column())).index(), key.descending(), key.nullsFirst()))
-                .toList();
+        return new Plan.Filter(placeholder(leaf, rest, plus(read, List.of(predicate)), Wanted.ALL), predicate);
     }
 
     /** The views that it reads from the mirror. */
@@ -169,8 +157,11 @@ public final class CompiledQuery {
                 : node instanceof Plan.TableScan || node instanceof Plan.SystemScan || node instanceof Plan.Values;
     }
 
-    private Plan placeholder(Plan scan, Expr filter, BitSet read) {
-        return placeholders.computeIfAbsent(new Leaf(scan, filter, read), leaf -> {
+    private Plan placeholder(Plan scan, Expr filter, BitSet read, Wanted wanted) {
+        Wanted asked = !(scan instanceof Plan.ViewScan)
+                ? Wanted.ALL
+                : read.isEmpty() && filter.equals(Exprs.TRUE) ? new Wanted.Count() : wanted;
+        return placeholders.computeIfAbsent(new Leaf(scan, filter, read, asked), leaf -> {
             inputs.add(input(leaf));
             return new Plan.SystemScan("", Integer.toString(inputs.size() - 1), List.of(), scan.types());
         });
@@ -180,7 +171,7 @@ public final class CompiledQuery {
         int width = leaf.scan.types().size();
         Evaluator filter = Evaluator.compile(leaf.filter);
         return switch (leaf.scan) {
-            case Plan.ViewScan scan -> new Input.View(view(scan), leaf.filter);
+            case Plan.ViewScan scan -> new Input.View(view(scan), leaf.filter, leaf.wanted);
             case Plan.TableScan scan -> {
                 List<Expr> outputs = IntStream.range(0, width)
                         .<Expr>mapToObj(i -> leaf.read.get(i)

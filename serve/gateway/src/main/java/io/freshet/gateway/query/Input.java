@@ -2,13 +2,26 @@ package io.freshet.gateway.query;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.SortKey;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;
 import java.util.List;
 
 /** A leaf of a query with its filter. Each gives rows with all the leaf's columns, though unread ones may be NULL. */
 sealed interface Input {
-    record View(ViewDef view, Expr filter) implements Input {}
+    /** A stored view. The query's own LIMIT is known only when it runs, and until then {@code wanted} has {@link #LIMIT} for it. */
+    record View(ViewDef view, Expr filter, Wanted wanted) implements Input {
+        static final long LIMIT = -1;
+
+        /** What is wanted if the query has need of so many rows. */
+        Wanted wanted(long limit) {
+            if (wanted instanceof Wanted.First(List<SortKey> order, long rows) && rows == LIMIT) {
+                return limit == Long.MAX_VALUE ? Wanted.ALL : new Wanted.First(order, limit);
+            }
+            return wanted;
+        }
+    }
 
     /**
      * A source's table.

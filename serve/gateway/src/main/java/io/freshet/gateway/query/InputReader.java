@@ -20,7 +20,6 @@ import io.freshet.mirror.ViewRows;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
@@ -41,7 +40,9 @@ final class InputReader {
     private final Bindings bindings;
 
     private final List<Input> inputs;
-    private final Top top;
+    /** How many of its first rows the query needs. */
+    private final long limit;
+
     private final List<Input.View> views;
     private final List<Input.Table> tables;
 
@@ -57,8 +58,8 @@ final class InputReader {
             SystemRows system,
             List<Input> inputs,
             Bindings bindings,
-            Top top) {
-        this.top = top;
+            long limit) {
+        this.limit = limit;
         this.cluster = cluster;
         this.job = job;
         this.scope = scope;
@@ -288,9 +289,9 @@ final class InputReader {
                                                         .read(
                                                                 input.view(),
                                                                 filter,
-                                                                top,
+                                                                input.wanted(limit),
                                                                 cluster.atLeast(names, scope.minFrontier()))
-                                                : at.pin().read(input.view(), filter, top))))
+                                                : at.pin().read(input.view(), filter, input.wanted(limit)))))
                 .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
     }
 

@@ -5,47 +5,79 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.ExprText;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.mirror.contents.ViewContents;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.IndexScan;
 import io.freshet.plan.Plan;
-import io.freshet.plan.RowFilter;
-import io.freshet.plan.ViewDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.read.AccessPath;
+import io.freshet.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Says how a gateway would run a one-off query: its operators, and where each input comes from. */
+/** Says how a gateway would run a one-off query: its operators, and the path to each input that would be taken now. */
 public final class QueryExplainer {
+    /** A view may be filling, or too big to fetch for this. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** For an input of unknown size, and what PostgreSQL counts for a row. */
+    private static final long GUESSED_ROWS = 1000;
+
+    private static final double COST_OF_A_ROW = 0.01;
+    private static final int BYTES_OF_A_VALUE = 8;
+
+    private final Cluster cluster;
+    private final Job job;
     private final CompiledQuery query;
     private final Bindings bindings;
     private final QueryRunner runner;
     private final InputReader reader;
 
+    /** How one input is read, and about how many rows that meets. */
+    private record Line(Optional<String> text, long rows) {}
+
     private QueryExplainer(
             Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings, QueryRunner runner) {
+        this.cluster = cluster;
+        this.job = job;
         this.query = query;
         this.bindings = bindings;
         this.runner = runner;
-        this.reader = new InputReader(cluster, job, scope, SystemRows.NONE, query.inputs, bindings, runner.top());
+        this.reader = new InputReader(cluster, job, scope, SystemRows.NONE, query.inputs, bindings, runner.wanted());
     }
 
     public static CompletableFuture<List<String>> explain(
             Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings) {
-        return QueryRunner.of(job, query, bindings)
-                .thenCompose(
-                        runner -> job.offload(new QueryExplainer(cluster, job, scope, query, bindings, runner)::lines));
+        return QueryRunner.of(job, query, bindings).thenCompose(runner -> {
+            QueryExplainer explainer = new QueryExplainer(cluster, job, scope, query, bindings, runner);
+            return Futures.all(query.inputs.stream().map(explainer::describe).toList())
+                    .thenCompose(inputs -> job.offload(() -> explainer.lines(inputs)));
+        });
     }
 
-    private List<String> lines() {
-        List<String> lines = new ArrayList<>(List.of(
-                "Computed once, by this gateway" + (query.select.order().isEmpty() ? "" : ", and then sorted")));
+    /** The first line ends as PostgreSQL's does, since programs read their estimates there. */
+    private List<String> lines(List<Line> inputs) {
+        long met = inputs.stream().mapToLong(Line::rows).sum();
+        long rows = Math.min(
+                runner.wanted(), inputs.stream().mapToLong(Line::rows).max().orElse(1));
+        List<String> lines = new ArrayList<>(List.of(String.format(
+                Locale.ROOT,
+                "Computed once, by this gateway%s  (cost=0.00..%.2f rows=%d width=%d)",
+                query.select.order().isEmpty() ? "" : ", and then sorted",
+                COST_OF_A_ROW * (double) met,
+                Math.max(1, rows),
+                BYTES_OF_A_VALUE * query.select.columns().size())));
         if (query.projection == null) {
             lines.addAll(PlanTree.draw(OneShot.explain(withScans(runner.fixedPlan())), _ -> ""));
         }
-        query.inputs.stream().flatMap(input -> describe(input).stream()).forEach(lines::add);
+        inputs.forEach(input -> input.text.ifPresent(lines::add));
         return lines;
     }
 
@@ -56,35 +88,76 @@ public final class QueryExplainer {
                 : node.mapInputs(this::withScans);
     }
 
-    private Optional<String> describe(Input input) {
+    private CompletableFuture<Line> describe(Input input) {
         return switch (input) {
-            case Input.View(ViewDef view, Expr filter) ->
-                Optional.of("Read " + view.name() + " " + access(view, Constants.fix(filter, bindings))
-                        + where(filter, view.columns()));
-            case Input.Table table ->
-                Optional.of("Read " + table.scan().table().qualifiedName()
-                        + (reader.isReadAtPrimary(table) ? " at its primary" : " by a scan of a replica")
-                        + where(table.scan().where(), table.scan().table().columns()));
-            case Input.Computed _, Input.Values _ -> Optional.empty();
+            case Input.View view ->
+                job.evaluate(() -> Constants.fixViewFilter(view.filter(), bindings))
+                        .thenCompose(filter -> describe(view, filter));
+            case Input.Table table -> job.offload(() -> describe(table));
+            case Input.Computed _ -> CompletableFuture.completedFuture(new Line(Optional.empty(), GUESSED_ROWS));
+            case Input.Values values ->
+                CompletableFuture.completedFuture(
+                        new Line(Optional.empty(), values.rows().size()));
         };
     }
 
-    private String access(ViewDef view, Expr filter) {
-        return IndexScan.choose(view, query.catalog().indexesOf(view), filter, runner.top())
-                .map(scan -> "using index " + scan.index().name()
-                        + (scan.orderedKeys() == 0
-                                ? ""
-                                : (scan.backwards() ? ", backwards" : "") + ", stopping after "
-                                        + runner.top().rows() + " rows"))
-                .orElse(RowFilter.of(filter).equalities().isEmpty() ? "by a scan" : "using an automatic hash index");
+    private CompletableFuture<Line> describe(Input.View input, Expr filter) {
+        List<ColumnDef> columns = input.view().columns();
+        CompletableFuture<ViewContents.Outlook> asked =
+                cluster.mirror().explain(input.view(), filter, input.wanted(runner.wanted()));
+        Timer patience = cluster.env().schedule(PATIENCE, () -> asked.cancel(false));
+        return job.await(asked).handle((outlook, _) -> {
+            patience.cancel();
+            job.checkpoint();
+            AccessPath.ByKey otherwise =
+                    outlook == null ? null : outlook.access().otherwise();
+            String how = outlook == null
+                    ? "once this gateway has it"
+                    : describe(outlook.access().path(), columns)
+                            + (otherwise == null
+                                    ? ""
+                                    : " or, if those are slow to come, " + describe(otherwise, columns));
+            return new Line(
+                    Optional.of("Read " + input.view().name() + " " + how + where(filter, columns)),
+                    outlook == null ? GUESSED_ROWS : outlook.rows());
+        });
     }
 
-    private String where(Expr filter, List<ColumnDef> columns) {
+    private Line describe(Input.Table input) {
+        TableDef table = input.scan().table();
+        String how = reader.isReadAtPrimary(input) ? " at its primary" : " by a scan of a replica";
+        return new Line(
+                Optional.of("Read " + table.qualifiedName() + how
+                        + where(Constants.fix(input.scan().where(), bindings), table.columns())),
+                GUESSED_ROWS);
+    }
+
+    private static String describe(AccessPath path, List<ColumnDef> columns) {
+        return switch (path) {
+            case AccessPath.Scan _ -> "by a scan";
+            case AccessPath.Nothing _ -> "not at all";
+            case AccessPath.Total _ -> "by its count of rows";
+            case AccessPath.ByKey byKey ->
+                "using an automatic hash index on "
+                        + byKey.columns().stream()
+                                .map(column -> columns.get(column).name())
+                                .collect(Collectors.joining(", ", "(", ")"));
+            case AccessPath.InOrder(var index, var _, AccessPath.Stop stop) ->
+                "using index " + index.name()
+                        + (stop == null
+                                ? ""
+                                : (stop.backwards() ? ", backwards" : "") + ", stopping after " + stop.rows()
+                                        + (stop.rows() == 1 ? " row" : " rows"));
+            case AccessPath.Several several ->
+                several.parts().stream().map(part -> describe(part, columns)).collect(Collectors.joining(", and "));
+        };
+    }
+
+    private static String where(Expr filter, List<ColumnDef> columns) {
         return filter.equals(Exprs.TRUE)
                 ? ""
                 : " where "
                         + ExprText.of(
-                                Constants.fix(filter, bindings),
-                                columns.stream().map(ColumnDef::name).toList());
+                                filter, columns.stream().map(ColumnDef::name).toList());
     }
 }

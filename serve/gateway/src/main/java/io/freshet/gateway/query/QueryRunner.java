@@ -16,7 +16,6 @@ import io.freshet.gateway.rows.Rows;
 import io.freshet.gateway.rows.Sorter;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
-import io.freshet.plan.Top;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -65,7 +64,7 @@ public final class QueryRunner {
         boolean anyRowsWillDo = query.projection != null && query.select.order().isEmpty();
         return of(job, query, bindings)
                 .thenCompose(runner -> new InputReader(
-                                cluster, job, scope, system, query.inputs, bindings, runner.top())
+                                cluster, job, scope, system, query.inputs, bindings, runner.wanted())
                         .under(names)
                         .open(anyRowsWillDo ? runner.wanted() : Long.MAX_VALUE)
                         .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
@@ -79,13 +78,9 @@ public final class QueryRunner {
         return value.isNull() ? ifNull : value.word();
     }
 
-    private long wanted() {
+    /** How many of its first rows the query needs. */
+    long wanted() {
         return limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit;
-    }
-
-    /** How much of a view the query needs. */
-    Top top() {
-        return query.inputOrder.isEmpty() ? Top.ALL : new Top(query.inputOrder, wanted());
     }
 
     /** The plan with this execution's parameters and time in it. */
@@ -148,6 +143,16 @@ public final class QueryRunner {
 
     private CompletableFuture<Done> feed(OneShot operators, Plan leaf, List<Answer> inputs) {
         RowSource input = inputs.get(CompiledQuery.place(leaf)).rows();
+        List<RowBatch> all = input.all();
+        if (all != null) {
+            return job.offload(() -> {
+                for (RowBatch batch : all) {
+                    job.checkpoint();
+                    operators.feed(leaf, batch);
+                }
+                return Done.DONE;
+            });
+        }
         return Futures.repeat(() -> {
             List<RowBatch> batches = new ArrayList<>();
             for (long bytes = 0;

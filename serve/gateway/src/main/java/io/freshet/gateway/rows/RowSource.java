@@ -30,6 +30,11 @@ public interface RowSource {
         return false;
     }
 
+    /** Its batches, for a reader on any thread that then doesn't poll; or null if they can't be had in that way. */
+    default @Nullable List<RowBatch> all() {
+        return null;
+    }
+
     /** Lets go of whatever it holds. It may be called more than once. */
     void close();
 

@@ -55,7 +55,7 @@ class GatewayDiskTest {
     private static void spoilTables(Path node) throws IOException {
         try (Stream<Path> files = Files.walk(node)) {
             for (Path table :
-                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                    files.filter(file -> file.toString().endsWith(".sorted")).toList()) {
                 try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
                     file.seek(file.length() * 3 / 4);
                     file.writeLong(-1);

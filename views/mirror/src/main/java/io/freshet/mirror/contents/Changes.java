@@ -2,57 +2,58 @@ package io.freshet.mirror.contents;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.RowCounts;
+import io.freshet.mirror.runs.Run;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Signed rows that have not been filtered or added up yet, to be read on any thread.
  *
  * @param batches on the heap
  * @param bags which may be on disk
+ * @param runs which have no errors
  */
-public record Changes(List<RowBatch> batches, List<RowCounts> bags) {
-    public static final Changes NONE = new Changes(List.of(), List.of());
+public record Changes(List<RowBatch> batches, List<RowCounts> bags, List<Run> runs) {
+    public static final Changes NONE = of(List.of());
 
     public static Changes of(List<RowBatch> batches) {
-        return new Changes(batches, List.of());
+        return new Changes(batches, List.of(), List.of());
     }
 
     public static Changes of(RowBag bag) {
-        return bag.byteSize() == 0 ? NONE : new Changes(List.of(), List.of(bag.image()));
+        return bag.byteSize() == 0 ? NONE : new Changes(List.of(), List.of(bag.image()), List.of());
     }
 
     public Changes plus(Changes other) {
-        return new Changes(join(batches, other.batches), join(bags, other.bags));
+        return new Changes(join(batches, other.batches), join(bags, other.bags), join(runs, other.runs));
     }
 
-    /** About how much there is to read. */
-    public long byteSize() {
-        return Batches.byteSize(batches) + bagBytes();
-    }
-
-    public Pieces<RowBatch> pieces() {
-        return bags.isEmpty()
-                ? Pieces.of(batches)
-                : Pieces.concat(
-                        List.of(Pieces.of(batches), Pieces.<RowCounts>of(bags).flatMap(RowBag::piecesOf)));
-    }
-
-    long bagBytes() {
-        long bytes = 0;
+    /** About how much there is outside the runs. */
+    long looseBytes() {
+        long bytes = Batches.byteSize(batches);
         for (RowCounts bag : bags) {
             bytes += bag.byteSize();
         }
         return bytes;
     }
 
+    /** All that is outside the runs. */
+    Pieces<RowBatch> loose() {
+        return bags.isEmpty()
+                ? Pieces.of(batches)
+                : Pieces.concat(
+                        List.of(Pieces.of(batches), Pieces.<RowCounts>of(bags).flatMap(RowBag::piecesOf)));
+    }
+
     private static <T> List<T> join(List<T> first, List<T> second) {
         if (first.isEmpty() || second.isEmpty()) {
             return first.isEmpty() ? second : first;
         }
-        return Stream.concat(first.stream(), second.stream()).toList();
+        List<T> both = new ArrayList<>(first);
+        both.addAll(second);
+        return both;
     }
 }

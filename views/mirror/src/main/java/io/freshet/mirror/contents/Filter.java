@@ -9,27 +9,32 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.mirror.runs.RowSink;
 import io.freshet.plan.RowFilter;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Conditions;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A condition on one view, compiled: a key that an index finds, and a residual for the rows that have it. Immutable. */
 public final class Filter {
+    private final List<SqlType> types;
     private final KeyColumns keyColumns;
     private final Slice key;
     private final Expr residual;
     private final @Nullable Evaluator evaluator;
     private final int width;
 
-    private Filter(KeyColumns keyColumns, Slice key, Expr residual) {
+    private Filter(List<SqlType> types, KeyColumns keyColumns, Slice key, Expr residual) {
+        this.types = types;
         this.keyColumns = keyColumns;
         this.key = key;
         this.residual = residual;
-        this.evaluator = residual.equals(Exprs.TRUE) ? null : Evaluator.compile(residual);
+        this.evaluator = residual.equals(Exprs.TRUE) ? null : Evaluator.compile(Conditions.asTested(residual));
         this.width = Exprs.columns(residual).length();
     }
 
@@ -40,13 +45,14 @@ public final class Filter {
      */
     public static Filter compile(ViewDef view, Expr condition) {
         RowFilter parts = RowFilter.of(condition);
+        List<SqlType> types = view.types();
         KeyColumns columns = new KeyColumns(
-                parts.equalities().stream().mapToInt(RowFilter.Equality::column).toArray(), view.types());
+                parts.equalities().stream().mapToInt(RowFilter.Equality::column).toArray(), types);
         List<Datum> values = parts.equalities().stream()
                 .map(equality -> valueOf(equality.value()))
                 .toList();
         boolean equalsNull = values.stream().anyMatch(Datum::isNull);
-        return new Filter(columns, columns.keyOf(values), equalsNull ? Exprs.FALSE : parts.residual());
+        return new Filter(types, columns, columns.keyOf(values), equalsNull ? Exprs.FALSE : parts.residual());
     }
 
     private static Datum valueOf(Expr constant) {
@@ -59,8 +65,29 @@ public final class Filter {
         return keyColumns;
     }
 
-    public boolean keepsEveryRow() {
-        return keyColumns.isEmpty() && evaluator == null;
+    List<SqlType> types() {
+        return types;
+    }
+
+    boolean canFail() {
+        return Conditions.canFail(residual);
+    }
+
+    boolean hasKey(byte[] row, int offset, RowBuilder scratch) {
+        return keyColumns.isEmpty() || keyColumns.keyOf(row, offset, scratch).equals(key);
+    }
+
+    /** Passes on the rows that have the key. */
+    RowSink keepingKey(RowSink next) {
+        if (keyColumns.isEmpty()) {
+            return next;
+        }
+        RowBuilder scratch = new RowBuilder();
+        return (count, data, offset, length) -> {
+            if (hasKey(data, offset, scratch)) {
+                next.add(count, data, offset, length);
+            }
+        };
     }
 
     public boolean hasResidual() {
@@ -76,7 +103,7 @@ public final class Filter {
         RowBuilder scratch = new RowBuilder();
         RowBatch.Builder keyed = RowBatch.builder();
         for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
-            if (!ErrorRows.isError(row) && keyColumns.keyOf(row, scratch).equals(key)) {
+            if (!ErrorRows.isError(row) && hasKey(row.data(), row.offset(), scratch)) {
                 keyed.add(row);
             }
         }
@@ -89,7 +116,7 @@ public final class Filter {
      * @throws SqlException if the condition fails on one
      */
     public RowBatch applyResidual(RowBatch rows) {
-        if (evaluator == null) {
+        if (evaluator == null || rows.isEmpty()) {
             return rows;
         }
         Vector verdicts = Allowance.within(() -> evaluator.evaluate(rows.toColumns(width), rows.size()));

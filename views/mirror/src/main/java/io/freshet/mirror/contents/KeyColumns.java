@@ -7,6 +7,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,16 @@ public final class KeyColumns {
         }
     }
 
+    static KeyColumns of(List<Integer> columns, List<SqlType> types) {
+        int[] places = new int[columns.size()];
+        Arrays.setAll(places, columns::get);
+        return new KeyColumns(places, types);
+    }
+
+    List<Integer> list() {
+        return IntArrayList.wrap(columns);
+    }
+
     public int[] places() {
         return columns.clone();
     }
@@ -39,13 +50,16 @@ public final class KeyColumns {
 
     /** The row's key, valid until {@code scratch} is next used. */
     public Slice keyOf(RowBatch.Cursor row, RowBuilder scratch) {
-        byte[] data = row.data();
+        return keyOf(row.data(), row.offset(), scratch);
+    }
+
+    Slice keyOf(byte[] data, int offset, RowBuilder scratch) {
         if (columns.length == 1 && canonical[0] == null) {
-            int at = RowFormat.skip(data, row.offset(), columns[0]);
+            int at = RowFormat.skip(data, offset, columns[0]);
             return new Slice(data, at, RowFormat.skip(data, at) - at);
         }
         scratch.clear();
-        int at = row.offset();
+        int at = offset;
         for (int i = 0; i < columns.length; i++) {
             at = RowFormat.skip(data, at, columns[i] - (i == 0 ? 0 : columns[i - 1]));
             if (canonical[i] == null) {

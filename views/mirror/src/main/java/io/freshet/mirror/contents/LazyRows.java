@@ -3,7 +3,10 @@ package io.freshet.mirror.contents;
 import io.freshet.core.row.RowBatch;
 import io.freshet.store.rows.Batches;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Batches that are computed whenever they are asked for, and so take no memory. Any may be empty, and asking may fail. */
 public abstract class LazyRows extends AbstractList<RowBatch> {
@@ -23,6 +26,29 @@ public abstract class LazyRows extends AbstractList<RowBatch> {
             @Override
             public int size() {
                 return rows.size();
+            }
+        };
+    }
+
+    /** The batches of each part in turn. They are lazy if those of any part are. */
+    static List<RowBatch> joined(List<List<RowBatch>> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        if (parts.stream().noneMatch(LazyRows.class::isInstance)) {
+            return parts.stream().flatMap(List::stream).toList();
+        }
+        List<Supplier<RowBatch>> batches = new ArrayList<>();
+        parts.forEach(part -> IntStream.range(0, part.size()).forEach(index -> batches.add(() -> part.get(index))));
+        return new LazyRows() {
+            @Override
+            public RowBatch get(int index) {
+                return batches.get(index).get();
+            }
+
+            @Override
+            public int size() {
+                return batches.size();
             }
         };
     }

@@ -5,75 +5,80 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowBuilder;
+import io.freshet.mirror.runs.IndexKey;
+import io.freshet.mirror.runs.IndexReader;
+import io.freshet.mirror.runs.Run;
+import io.freshet.mirror.runs.Space;
+import io.freshet.plan.read.AccessPath;
+import io.freshet.plan.read.Stretch;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
-import io.freshet.store.rows.Pieces;
-import io.freshet.store.rows.RowSum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The rows of {@code added} less those of {@code removed}, under a filter. Every read and first update is one. */
-public record Query(Filter filter, Changes added, Changes removed) {
-    /** More than this takes over a millisecond, so it is done off the loop. */
-    private static final long MAX_INLINE_BYTES = 256 << 10;
-
-    /** Big queries take turns with an eighth of the heap. Each copies its rows by key, as a sum, and as what passes. */
-    private static final int WORKING_KIB = (int) (Heap.BYTES / 8 / 1024);
-
-    /** An answer from bags is streamed if it would take more of the heap than this. */
+/**
+ * The rows of {@code added} less those of {@code removed}, under a filter. Every read and first update is one.
+ *
+ * @param path that of a read, whose indexes the runs all have. Without one, the answer is for any number of subscribers.
+ */
+public record Query(
+        Filter filter,
+        Changes added,
+        Changes removed,
+        @Nullable AccessPath path) {
+    /** An answer is streamed if it would take more of the heap than this. As much again may go to sorting what is loose. */
     private static final long MAX_COLLECTED_BYTES = Heap.BYTES / 64;
 
-    private static final int COPIES = 3;
+    /** Queries off the loop take turns with an eighth of the heap. */
+    private static final int WORKING_KIB = (int) (Heap.BYTES / 8 / 1024);
+
     private static final Semaphore WORKING_MEMORY = new Semaphore(WORKING_KIB);
 
-    /** Gives each row once, perhaps as {@link StreamedRows}. It completes on the loop, and fails with an error row that remains, or the filter's. */
+    /** A reader's answer of more portions is computed as it is read, unless that may fail. */
+    private static final int FEW_PORTIONS = 2;
+
+    public Query(Filter filter, Changes added, Changes removed) {
+        this(filter, added, removed, null);
+    }
+
+    /** Gives each row once, perhaps as {@link LazyRows}. It completes on the loop, and fails with an error row that remains, or the filter's. */
     public CompletableFuture<List<RowBatch>> run(Env env) {
         return run(env, () -> true);
     }
 
-    /** The same, but a heavy filter is broken off once another thread finds that it is no longer wanted. */
+    /** The same, but heavy work is broken off once another thread finds that it is no longer wanted. */
     public CompletableFuture<List<RowBatch>> run(Env env, BooleanSupplier isWanted) {
-        Optional<CompletableFuture<List<RowBatch>>> light = added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES
-                ? new Effort().ifLight(this::attempt)
-                : Optional.empty();
-        if (light.isPresent()) {
-            return light.get();
-        }
-        CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
-        env.offload(() -> attemptInTurn(isWanted), done -> {
-            if (done.isCompletedExceptionally()) {
-                result.completeExceptionally(done.exceptionNow());
-            } else {
-                result.complete(done.resultNow());
-            }
+        return runIfLight(env).orElseGet(() -> {
+            CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
+            env.offloadBulk(() -> attemptInTurn(env, isWanted), done -> {
+                if (done.isCompletedExceptionally()) {
+                    result.completeExceptionally(done.exceptionNow());
+                } else {
+                    result.complete(done.resultNow());
+                }
+            });
+            return result;
         });
-        return result;
     }
 
-    /** Runs it here and now, only to count. One that fails or is heavy gives no rows. */
-    boolean givesAtLeast(long wanted) {
-        long count = 0;
-        List<RowBatch> answer = new Effort()
-                .ifLight(() -> attempt().exceptionally(_ -> List.of()).resultNow())
-                .orElse(List.of());
-        for (RowBatch rows : answer) {
-            for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
-                count += row.diff();
-            }
-        }
-        return count >= wanted;
+    /** The outcome, if it can be had in about a millisecond. */
+    Optional<CompletableFuture<List<RowBatch>>> runIfLight(Env env) {
+        return new Effort().ifLight(() -> attempt(env));
     }
 
-    private CompletableFuture<List<RowBatch>> attemptInTurn(BooleanSupplier isWanted) {
-        int needed = (int) Math.min(WORKING_KIB, (COPIES * heapBytes()) >> 10);
+    private CompletableFuture<List<RowBatch>> attemptInTurn(Env env, BooleanSupplier isWanted) {
+        long loose = added.looseBytes() + removed.looseBytes();
+        long all = loose + added.runs().stream().mapToLong(Run::rowBytes).sum();
+        int needed = (int) Math.min(
+                WORKING_KIB, (Math.min(all, MAX_COLLECTED_BYTES) + 2 * Math.min(loose, MAX_COLLECTED_BYTES)) >> 10);
         WORKING_MEMORY.acquireUninterruptibly(needed);
         try {
-            return Effort.until(() -> checkWanted(isWanted), this::attempt);
+            return Effort.until(() -> checkWanted(isWanted), () -> attempt(env));
         } catch (SqlException e) {
             return CompletableFuture.failedFuture(e);
         } finally {
@@ -81,9 +86,9 @@ public record Query(Filter filter, Changes added, Changes removed) {
         }
     }
 
-    private CompletableFuture<List<RowBatch>> attempt() {
+    private CompletableFuture<List<RowBatch>> attempt(Env env) {
         try {
-            return CompletableFuture.completedFuture(compute());
+            return CompletableFuture.completedFuture(compute(new Space(env, MAX_COLLECTED_BYTES)));
         } catch (SqlException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -95,56 +100,101 @@ public record Query(Filter filter, Changes added, Changes removed) {
         }
     }
 
-    private boolean isStreamed() {
-        return added.bagBytes() + removed.bagBytes() > MAX_COLLECTED_BYTES;
+    private List<RowBatch> compute(Space space) {
+        List<Search> searches = path == null ? byKeyIfIndexed() : Search.of(path, filter.types());
+        List<IndexKey> keys = new ArrayList<>(searches.size());
+        searches.forEach(search -> keys.add(search.key()));
+        Terms terms = new Terms(this, keys, space);
+        if (path instanceof AccessPath.Nothing) {
+            return List.of();
+        }
+        if (terms.areFew()) {
+            return terms.addedUp().stream()
+                    .map(filter::applyResidual)
+                    .filter(rows -> !rows.isEmpty())
+                    .toList();
+        }
+        List<Run> runs = terms.runs();
+        if (path instanceof AccessPath.Total) {
+            long total = runs.stream().mapToLong(Run::total).sum();
+            byte[] nulls = new byte[filter.types().size()];
+            return total == 0
+                    ? List.of()
+                    : List.of(RowBatch.builder().add(total, nulls).build());
+        }
+        if (searches.size() <= 1) {
+            return searches.isEmpty() ? answer(Portions.ofScan(runs, filter)) : find(runs, searches.getFirst());
+        }
+        return LazyRows.joined(
+                searches.stream().map(search -> find(runs, search)).toList());
     }
 
-    private long heapBytes() {
-        long bytes = added.byteSize() + removed.byteSize();
-        return isStreamed() ? bytes - added.bagBytes() - removed.bagBytes() + MAX_COLLECTED_BYTES : bytes;
+    private List<Search> byKeyIfIndexed() {
+        if (filter.keyColumns().isEmpty()) {
+            return List.of();
+        }
+        Search search = Search.of(filter);
+        return added.runs().stream().allMatch(run -> run.has(search.key()))
+                        && removed.runs().stream().allMatch(run -> run.has(search.key()))
+                ? List.of(search)
+                : List.of();
     }
 
-    private List<RowBatch> compute() {
-        return isStreamed() ? new StreamedRows(this).collectedIfWithin(MAX_COLLECTED_BYTES) : addUp();
+    private List<RowBatch> find(List<Run> runs, Search search) {
+        IndexReader reader = new IndexReader(runs, search.key());
+        List<IndexReader.Span> spans = new ArrayList<>(search.stretches().size());
+        Effort.spend((long) search.stretches().size() * runs.size() * Effort.GATHERED_STEPS / 8);
+        for (Stretch stretch : search.stretches()) {
+            spans.add(reader.find(stretch));
+        }
+        if (search.stop() == null) {
+            return answer(Portions.ofSpans(runs, search.key(), spans, filter));
+        }
+        List<List<RowBatch>> parts = new ArrayList<>();
+        long room = MAX_COLLECTED_BYTES;
+        for (IndexReader.Span span : spans) {
+            room = takeFirst(runs, search.key(), reader, span, search.stop(), room, parts);
+        }
+        return LazyRows.joined(parts);
     }
 
-    /** Computes the whole answer on the heap, or throws its error. */
-    List<RowBatch> addUp() {
-        Batches addedErrors = new Batches();
-        Batches removedErrors = new Batches();
-        List<RowBatch> addedRows = withKey(added, addedErrors);
-        List<RowBatch> removedRows = withKey(removed, removedErrors);
-        for (RowBatch errors : RowSum.difference(addedErrors.take(), removedErrors.take())) {
-            for (RowBatch.Cursor error = errors.cursor(); error.next(); ) {
-                if (error.diff() > 0) {
-                    throw ErrorRows.errorOf(error).toException();
+    /** Reads more and more of a span until enough has passed. Returns how much room is left for rows on the heap. */
+    private long takeFirst(
+            List<Run> runs,
+            IndexKey key,
+            IndexReader reader,
+            IndexReader.Span span,
+            AccessPath.Stop stop,
+            long room,
+            List<List<RowBatch>> parts) {
+        IndexKey.Encoder ordered = ((OrderedKey) key).ofFirst(stop.keys());
+        IndexReader.Span rest = span;
+        long left = room;
+        long passed = 0;
+        for (long entries = stop.rows(); passed < stop.rows() && rest.size() > 0; ) {
+            IndexReader.Split split = reader.splitInOrder(rest, entries, stop.backwards(), ordered, stop.ties());
+            rest = split.rest();
+            List<RowBatch> rows =
+                    Portions.ofSpans(runs, key, List.of(split.taken()), filter).collectedIfWithin(left);
+            parts.add(rows);
+            left -= LazyRows.heapBytes(rows);
+            for (RowBatch batch : rows) {
+                Effort.spend(1);
+                for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                    passed = Math.min(stop.rows() - row.diff(), passed) + row.diff();
                 }
             }
+            double read = (double) (span.size() - rest.size());
+            entries =
+                    (long) Math.ceil(read * Math.min(4, 1.25 * (double) (stop.rows() - passed) / (double) (passed + 1)))
+                            + 4;
         }
-        // The residual comes after the sum, so that it can't fail on a row that has come and gone.
-        List<RowBatch> result = new ArrayList<>();
-        for (RowBatch rows : RowSum.difference(addedRows, removedRows)) {
-            RowBatch passed = filter.applyResidual(rows);
-            if (!passed.isEmpty()) {
-                result.add(passed);
-            }
-        }
-        return result;
+        return Math.max(left, Batches.PIECE_BYTES);
     }
 
-    private List<RowBatch> withKey(Changes changes, Batches errors) {
-        RowBuilder scratch = new RowBuilder();
-        Batches kept = new Batches();
-        Pieces<RowBatch> pieces = changes.pieces();
-        for (RowBatch batch = pieces.next(); batch != null; batch = pieces.next()) {
-            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-                if (ErrorRows.isError(row)) {
-                    errors.add(row);
-                } else if (filter.keyColumns().keyOf(row, scratch).equals(filter.key())) {
-                    kept.add(row);
-                }
-            }
-        }
-        return kept.take();
+    private List<RowBatch> answer(Portions portions) {
+        return path != null && portions.size() > FEW_PORTIONS && !filter.canFail()
+                ? portions
+                : portions.collectedIfWithin(MAX_COLLECTED_BYTES);
     }
 }

@@ -3,142 +3,54 @@ package io.freshet.mirror.contents;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
+import io.freshet.mirror.runs.Run;
 import io.freshet.plan.IndexDef;
-import io.freshet.plan.IndexScan;
-import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Access;
+import io.freshet.plan.read.AccessPath;
+import io.freshet.plan.read.Indexes;
+import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
-import io.freshet.storage.Spillable;
-import io.freshet.storage.Storage;
-import io.freshet.store.rows.Batches;
-import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A view's rows and errors. Each index holds every row, so a view that is filtered one way is kept just once. The indexes of a
- * view that the heap has no room for spill to disk, and one without a key is added for scans.
- */
-public final class ViewContents implements Spillable.Owner {
-    private static final int MAX_INDEXES = 4;
-    private static final long MIN_BYTES_TO_INDEX = 16 << 10;
-    /** A transaction that is further behind than this reads without the declared indexes. */
-    private static final long MAX_LATER_BYTES = 1 << 20;
-
-    /** Every read scans the recent changes, which takes some microseconds at this size. */
-    private static final long MAX_RECENT_BYTES = 8 << 10;
-
-    /** Another index on disk must leave room for its compaction, and for the view to grow. */
-    private static final int DISK_ROOM_FACTOR = 4;
-
-    private static final Duration UNUSED_AFTER = Duration.ofMinutes(1);
-
+/** A view's rows and errors. The rows are kept once, however many indexes they have, on the heap or in files. */
+public final class ViewContents {
     private final Env env;
-    private final Storage storage;
-    /** The first is always complete. It has no key if the indexes {@linkplain #spills spill}. */
-    private final List<Use> indexes = new ArrayList<>();
-
+    private final RunSet rows;
+    private final ViewIndexes indexes;
     private final RowBag errors = new RowBag();
-    private final DeclaredIndexes declared = new DeclaredIndexes();
-    /** Changes that no index has yet. Indexing them in bulk touches each bucket less often, and delays no delivery. */
-    private final List<RowBatch> recent = new ArrayList<>();
 
-    /** What is left to index of a big step. */
-    private final Deque<RowBatch> unindexed = new ArrayDeque<>();
+    /**
+     * How a read would go.
+     *
+     * @param rows about how many it would meet, if it didn't stop early
+     */
+    public record Outlook(Access access, long rows) {}
 
-    private long recentBytes;
-    private boolean spills;
-
-    private static final class Use {
-        final ViewIndex index;
-        boolean complete;
-        long usedNanos;
-
-        Use(ViewIndex index, boolean complete, long now) {
-            this.index = index;
-            this.complete = complete;
-            this.usedNanos = now;
-        }
-    }
-
-    /** Empty contents, to be indexed by these columns. */
-    public ViewContents(Env env, Storage storage, KeyColumns columns, long expectedBytes) {
+    /**
+     * Empty contents, to be indexed by these columns.
+     *
+     * @param onProgress told when a request that was told to wait may be able to go on
+     */
+    public ViewContents(Env env, RunMemory memory, KeyColumns columns, Runnable onProgress) {
         this.env = env;
-        this.storage = storage;
-        indexes.add(new Use(new ViewIndex(columns, expectedBytes), true, env.nanoTime()));
-    }
-
-    /** How much of the heap its indexes take, unless they spill. */
-    public long indexedBytes() {
-        if (spills) {
-            return 0;
-        }
-        long bytes = declared.count() * indexes.getFirst().index.byteSize();
-        for (Use use : indexes) {
-            bytes += use.index.byteSize();
-        }
-        return bytes;
-    }
-
-    /** Leaves its indexes to the storage from now on, and gives up the declared ones, which can't spill. */
-    public void startSpilling() {
-        indexRecent();
-        spills = true;
-        declared.clear();
-        Use keyless = find(KeyColumns.NONE);
-        if (keyless == null) {
-            keyless = new Use(indexes.getFirst().index.withoutKey(), true, env.nanoTime());
-        }
-        indexes.remove(keyless);
-        indexes.addFirst(keyless);
-    }
-
-    @Override
-    public void forEachSpillable(Consumer<Spillable> visitor) {
-        if (spills) {
-            indexes.stream().filter(use -> use.complete).forEach(use -> visitor.accept(use.index));
-        }
+        this.rows = new RunSet(env, memory, List.of(), onProgress);
+        this.indexes = new ViewIndexes(env, rows, columns);
     }
 
     /** Adds a piece of the snapshot that the contents start from. */
     public void load(RowBatch piece) {
-        RowBatch rows = takeErrors(piece);
-        indexes.forEach(use -> use.index.add(rows, true));
+        rows.add(takeErrors(piece), true);
     }
 
+    /** Adds changes, however many. They can be read at once, and are sorted and indexed later. */
     public void add(RowBatch changes) {
-        boolean wasDue = recentBytes > MAX_RECENT_BYTES;
-        Batches.append(recent, takeErrors(changes));
-        recentBytes += changes.byteSize();
-        if (recentBytes > 2L * Batches.PIECE_BYTES) {
-            indexRecent();
-        } else if (!wasDue && recentBytes > MAX_RECENT_BYTES) {
-            env.schedule(Duration.ZERO, this::indexRecent);
-        }
-    }
-
-    /**
-     * Adds a big step, and indexes it between other events. Until that is done only {@link #candidates} may be asked for rows.
-     *
-     * @param onBatch told the size of each batch that has been indexed
-     */
-    public void addGradually(List<RowBatch> changes, LongConsumer onBatch, Runnable done) {
-        changes.forEach(batch -> unindexed.add(takeErrors(batch)));
-        fill(
-                batch -> {
-                    index(List.of(batch));
-                    onBatch.accept(batch.byteSize());
-                },
-                unindexed::poll,
-                done);
+        rows.add(takeErrors(changes), false);
     }
 
     /** One of the errors that the view's query gives, or null if it gives rows. */
@@ -152,89 +64,77 @@ public final class ViewContents implements Spillable.Owner {
         return Changes.of(errors);
     }
 
-    /** Every row, added up only as it is read; or null if that can't be done, or the view has an error to report. */
-    public @Nullable List<RowBatch> lazyRows() {
-        indexRecent();
-        return error() == null ? indexes.getFirst().index.lazySum() : null;
+    /** Changes that add up to the errors and the rows. Taking them copies none. */
+    public Changes snapshot() {
+        return rows.snapshot().plus(errors());
     }
 
-    /** Changes that add up to the errors and at least the rows that pass the filter. */
-    public Changes candidates(Filter filter) {
-        Use use = filter.keyColumns().isEmpty() ? null : find(filter.keyColumns());
-        Changes others = Changes.of(List.copyOf(recent))
-                .plus(Changes.of(List.copyOf(unindexed)))
-                .plus(errors());
-        if (use == null || !use.complete) {
-            return indexes.getFirst().index.all().plus(others);
+    /** Says whether a subscriber's filter is best answered now. If not, rows are being sorted or indexed for it. */
+    public boolean prepare(Filter filter) {
+        if (filter.keyColumns().isEmpty()) {
+            return rows.settle(false);
         }
-        use.usedNanos = env.nanoTime();
-        return use.index.lookUp(filter.key()).plus(others);
+        HashedKey key = new HashedKey(filter.keyColumns());
+        boolean isSettled = rows.settle(true);
+        return (!indexes.use(key) || rows.isBuilt(key)) && isSettled;
+    }
+
+    /** Keeps the ordered indexes that the catalog has for the view. Reads do without a new one until it is built. */
+    public void declare(ViewDef view, List<IndexDef> wanted) {
+        indexes.declare(view, wanted);
     }
 
     /**
-     * Says whether this filter is best answered now. If not, an index is being built for it between other events.
-     *
-     * @param onBuilt called when an index that this call started is complete
+     * Starts a read of the rows as they were before the {@code later} changes, as {@link Query#run} does. Returns null if it must
+     * wait for rows to be sorted or indexed.
      */
-    public boolean prepare(Filter filter, Runnable onBuilt) {
-        Use use = find(filter.keyColumns());
-        if (use != null) {
-            return use.complete;
+    public @Nullable CompletableFuture<List<RowBatch>> read(
+            Expr condition, Filter filter, Wanted wanted, Changes later, BooleanSupplier isWanted) {
+        if (!rows.settle(!filter.keyColumns().isEmpty())) {
+            return null;
         }
-        ViewIndex source = indexes.getFirst().index;
-        if (filter.keyColumns().isEmpty() || source.byteSize() < MIN_BYTES_TO_INDEX || !makeRoom()) {
-            return true;
-        }
-        Use added = new Use(new ViewIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
-        indexes.add(added);
-        // It may go on being filled after these contents have been replaced, when nothing else would list it.
-        Runnable unwatch = storage.watchSpillables(visitor -> {
-            if (spills) {
-                visitor.accept(added.index);
+        Access access = Access.choose(condition, wanted, indexes.offer(filter.types(), true));
+        AccessPath path = access.path();
+        if (access.otherwise() != null) {
+            Optional<CompletableFuture<List<RowBatch>>> soon =
+                    new Query(filter, snapshot(), later, path).runIfLight(env);
+            if (soon.isPresent()) {
+                return soon.get();
             }
-        });
-        fill(batch -> added.index.add(batch, true), source.all().pieces(), () -> {
-            unwatch.run();
-            complete(added);
-            onBuilt.run();
-        });
-        return false;
-    }
-
-    /** Keeps the ordered indexes that the catalog has for the view, and builds new ones between other events. */
-    public void declare(ViewDef view, List<IndexDef> wanted) {
-        declared.declare(view, spills ? List.of() : wanted).forEach((definition, index) -> {
-            Pieces<RowBatch> rows = indexes.getFirst().index.all().pieces();
-            fill(index::add, () -> spills ? null : rows.next(), () -> declared.markBuilt(definition));
-        });
-    }
-
-    /** How a declared index can narrow a read, if one can. */
-    public Optional<IndexScan> chooseIndex(ViewDef view, Expr condition, Top top) {
-        return declared.choose(view, condition, top);
-    }
-
-    /** A query that gives at least the first {@code wanted} rows of the scan, as they were before the {@code later} changes. */
-    public Query query(IndexScan scan, Filter filter, long wanted, Changes later) {
-        if (later.byteSize() > MAX_LATER_BYTES) {
-            return new Query(filter, candidates(filter), later);
+            path = access.otherwise();
         }
-        indexRecent();
-        Query narrowed = declared.query(scan, filter, wanted, later.pieces().toList());
-        return new Query(filter, narrowed.added().plus(errors()), narrowed.removed());
-    }
-
-    private void indexRecent() {
-        index(recent);
-        recent.clear();
-        recentBytes = 0;
-    }
-
-    private void index(List<RowBatch> batches) {
-        batches.forEach(declared::add);
-        for (Use use : indexes) {
-            batches.forEach(changes -> use.index.add(changes, false));
+        if (path instanceof AccessPath.ByKey byKey) {
+            HashedKey key = new HashedKey(KeyColumns.of(byKey.columns(), filter.types()));
+            if (!indexes.use(key)) {
+                path = Access.choose(condition, wanted, indexes.offer(filter.types(), false))
+                        .path();
+            } else if (!rows.isBuilt(key)) {
+                return null;
+            }
         }
+        return new Query(filter, snapshot(), later, path).run(env, isWanted);
+    }
+
+    /** Null while such a read would wait for rows to be sorted. */
+    public @Nullable Outlook explain(Expr condition, Filter filter, Wanted wanted) {
+        if (!rows.settle(false)) {
+            return null;
+        }
+        Indexes offer = indexes.offer(filter.types(), true);
+        Access access = Access.choose(condition, wanted, offer);
+
+        long met = switch (access.path()) {
+            case AccessPath.Total _ ->
+                rows.runs().stream().mapToLong(Run::total).sum();
+            case AccessPath.ByKey key
+            when !offer.hashed().contains(key.columns()) -> key.keys().size();
+            case AccessPath path -> offer.count(path);
+        };
+        return new Outlook(access, met);
+    }
+
+    RunSet runs() {
+        return rows;
     }
 
     /** Keeps the batch's errors, and returns the rest. */
@@ -242,61 +142,12 @@ public final class ViewContents implements Spillable.Owner {
         if (!ErrorRows.anyIn(changes)) {
             return changes;
         }
-        RowBatch.Builder rows = RowBatch.builder();
+        RowBatch.Builder others = RowBatch.builder();
         RowBatch.Builder errorRows = RowBatch.builder();
         for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
-            (ErrorRows.isError(row) ? errorRows : rows).add(row);
+            (ErrorRows.isError(row) ? errorRows : others).add(row);
         }
         errors.add(errorRows.build());
-        return rows.build();
-    }
-
-    /** Changes that arrive meanwhile go straight to the new index, since a sum doesn't depend on order. */
-    private void fill(Consumer<RowBatch> index, Pieces<RowBatch> rows, Runnable onBuilt) {
-        env.schedule(
-                Duration.ZERO,
-                () -> storage.whenRoom(() -> {
-                    for (long bytes = 0; bytes < Batches.PIECE_BYTES; ) {
-                        RowBatch batch = rows.next();
-                        if (batch == null) {
-                            onBuilt.run();
-                            return;
-                        }
-                        index.accept(batch);
-                        bytes += batch.byteSize();
-                    }
-                    storage.noteWritten(Batches.PIECE_BYTES);
-                    fill(index, rows, onBuilt);
-                }));
-    }
-
-    private void complete(Use use) {
-        use.complete = true;
-        if (spills) {
-            return;
-        }
-        indexes.remove(use);
-        indexes.addFirst(use);
-        // An index without a key was good only for scans, which any index serves.
-        indexes.removeIf(other -> other.index.columns().isEmpty());
-    }
-
-    private boolean makeRoom() {
-        long now = env.nanoTime();
-        indexes.subList(1, indexes.size())
-                .removeIf(use -> use.complete && now - use.usedNanos > UNUSED_AFTER.toNanos());
-        return indexes.size() < MAX_INDEXES
-                && (!spills
-                        || env.disk().freeBytes()
-                                > DISK_ROOM_FACTOR * indexes.getFirst().index.byteSize());
-    }
-
-    private @Nullable Use find(KeyColumns columns) {
-        for (Use use : indexes) {
-            if (use.index.columns().equals(columns)) {
-                return use;
-            }
-        }
-        return null;
+        return others.build();
     }
 }

@@ -134,7 +134,7 @@ final class Audience implements Watcher {
         firstUpdates.clear();
         for (Topic topic : List.copyOf(topics.values())) {
             Filter filter = topic.filter();
-            Query difference = new Query(filter, view.contents().candidates(filter), previous.candidates(filter));
+            Query difference = new Query(filter, view.contents().snapshot(), previous.snapshot());
             SharedAnswer.send(env, difference, moment, topic.subscribers());
         }
     }

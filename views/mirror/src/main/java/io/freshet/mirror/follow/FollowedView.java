@@ -13,7 +13,7 @@ import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
-import io.freshet.storage.Spillable;
+import io.freshet.storage.SpillingMap;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.rows.Batches;
@@ -44,10 +44,6 @@ public final class FollowedView {
     private @Nullable ViewContents snapshot;
     private @Nullable StreamedStep streamed;
 
-    /** The moment of a streamed step that waits until the one before it has been indexed. */
-    private @Nullable Moment dueSum;
-
-    private boolean indexing;
     private @Nullable Watcher watcher;
     private Tombstones tombstones = Tombstones.NONE;
     private boolean closed;
@@ -63,7 +59,7 @@ public final class FollowedView {
         this.ref = ref;
         this.handle = handle;
         this.firstIndex = firstIndex;
-        this.contents = new ViewContents(env, feed.memory().storage(), firstIndex, 0);
+        this.contents = newContents();
         this.history = new ViewHistory(feed.pins(), Frontier.EMPTY);
     }
 
@@ -109,7 +105,7 @@ public final class FollowedView {
 
     /** Says whether the filter is best answered now. If not, waiting requests are tried again when it is. */
     public boolean prepare(Filter filter) {
-        return contents.prepare(filter, this::answerWaiting);
+        return contents.prepare(filter);
     }
 
     /** What has changed since a frontier that the view's own covers. Only a request's attempt may ask. */
@@ -130,9 +126,8 @@ public final class FollowedView {
         return history.byteSize();
     }
 
-    void forEachSpillable(Consumer<Spillable> visitor) {
-        allContents().forEach(each -> each.forEachSpillable(visitor));
-        history.forEachMap(visitor::accept);
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        history.forEachMap(visitor);
     }
 
     KeyColumns firstIndex() {
@@ -155,7 +150,7 @@ public final class FollowedView {
 
     void answerWaiting() {
         Moment now = moment;
-        if (!live || indexing || now == null || waiting.isEmpty()) {
+        if (!live || now == null || waiting.isEmpty()) {
             return;
         }
         waiting.removeIf(
@@ -216,13 +211,13 @@ public final class FollowedView {
         answerWaiting();
     }
 
-    void onReset(long byteSize, Tombstones lastFrontiers) {
+    void onReset(Tombstones lastFrontiers) {
         tombstones = lastFrontiers;
-        boolean fits = byteSize <= feed.memory().indexBytes();
-        snapshot = new ViewContents(env, feed.memory().storage(), firstIndex, fits ? byteSize : 0);
-        if (!fits) {
-            snapshot.startSpilling();
-        }
+        snapshot = newContents();
+    }
+
+    private ViewContents newContents() {
+        return new ViewContents(env, feed.memory().rows(), firstIndex, this::answerWaiting);
     }
 
     void onPiece(RowBatch changes) {
@@ -249,33 +244,17 @@ public final class FollowedView {
         Check.notNull(streamed, "the step of a part").add(index, rows);
     }
 
-    /** Ends a streamed step. Subscribers get it first, and reads wait until it is in the indexes too. */
+    /** Ends a streamed step. Subscribers get it first. */
     void onSum(Moment to) {
-        dueSum = indexing ? to : null;
-        if (indexing) {
-            return;
-        }
+
         Check.notNull(streamed, "the step of a sum").finish(this::tellWatcher, sum -> {
             streamed = null;
-            if (Batches.byteSize(sum) <= Batches.PIECE_BYTES) {
-                feed.memory().noteArrived(Batches.byteSize(sum));
-                sum.forEach(contents::add);
-            } else {
-                indexing = true;
-                contents.addGradually(sum, feed.memory()::noteArrived, this::onIndexed);
-            }
+            feed.memory().noteArrived(Batches.byteSize(sum));
+            sum.forEach(contents::add);
             incoming.addAll(sum);
             feed.send(new Feed.Summed(handle));
             onAdvance(to);
         });
-    }
-
-    private void onIndexed() {
-        indexing = false;
-        if (dueSum != null) {
-            onSum(dueSum);
-        }
-        answerWaiting();
     }
 
     void abandonStreamedStep() {
@@ -283,7 +262,6 @@ public final class FollowedView {
             streamed.abandon();
         }
         streamed = null;
-        dueSum = null;
     }
 
     /** Ends a snapshot or a step. */

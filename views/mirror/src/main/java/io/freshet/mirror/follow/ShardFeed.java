@@ -197,7 +197,7 @@ public final class ShardFeed {
             return;
         }
         switch (item) {
-            case Feed.Reset reset -> view.onReset(reset.byteSize(), reset.tombstones());
+            case Feed.Reset reset -> view.onReset(reset.tombstones());
             case Feed.Piece piece -> view.onPiece(piece.rows());
             case Feed.Advance advance -> view.onAdvance(advance.moment());
             case Feed.Part part -> view.onPart(part.index(), part.rows());
@@ -239,10 +239,10 @@ public final class ShardFeed {
 
     /** The store queues nothing for a mirror that doesn't read. */
     private void waitForDisk() {
-        if (!waitingForDisk && !memory.storage().hasRoom()) {
+        if (!waitingForDisk && !memory.hasRoom()) {
             waitingForDisk = true;
             link.setReading(false);
-            memory.storage().whenRoom(() -> {
+            memory.whenRoom(() -> {
                 waitingForDisk = false;
                 link.setReading(true);
             });

@@ -1,36 +1,32 @@
 package io.freshet.mirror.contents;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.core.storage.DiskMap;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import io.freshet.mirror.runs.Run;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.AccessPath;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
-import io.freshet.storage.Spillable;
-import io.freshet.storage.Storage;
 import io.freshet.store.rows.RowBag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,8 +44,14 @@ class ViewContentsTest {
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
     private final Env env = sim.tool("gateway");
-    private final Storage storage = new Storage(env, () -> 100_000);
-    private ViewContents contents = new ViewContents(env, storage, KeyColumns.NONE, 0);
+    private final List<ViewContents> views = new ArrayList<>();
+    private final RunMemory memory = new RunMemory(env, 100_000, () -> views);
+    private ViewContents contents = newView(KeyColumns.NONE);
+
+    private ViewContents newView(KeyColumns columns) {
+        views.add(new ViewContents(env, memory, columns, () -> {}));
+        return views.getLast();
+    }
 
     @Test
     void anIndexFindsEqualNumbersHoweverTheyAreWritten() {
@@ -72,7 +74,7 @@ class ViewContentsTest {
     void anIndexThatIsBuiltWhileRowsChangeEndsUpRight() {
         LongStream.range(0, 40_000).forEach(id -> add(1, id, "1", id % 2 == 0 ? "hot" : "name" + id));
         Expr hot = equal(NAME, Exprs.text("hot"));
-        assertThat(contents.prepare(Filter.compile(VIEW, hot), () -> {})).isFalse();
+        assertThat(contents.prepare(Filter.compile(VIEW, hot))).isFalse();
         LongStream.range(1, 20_000).forEach(half -> add(-1, 2 * half, "1", "hot"));
 
         assertThat(ids(hot)).containsExactly(0L);
@@ -85,22 +87,16 @@ class ViewContentsTest {
     @ValueSource(booleans = {false, true})
     void aSpilledViewIsReadThroughIndexesWhileItChanges(boolean startsWithAKey) {
         Expr hot = equal(NAME, Exprs.text("hot"));
-        contents = new ViewContents(
-                env,
-                storage,
-                Filter.compile(VIEW, startsWithAKey ? hot : Exprs.TRUE).keyColumns(),
-                0);
-        var _ = storage.watchSpillables(contents);
+        contents =
+                newView(Filter.compile(VIEW, startsWithAKey ? hot : Exprs.TRUE).keyColumns());
         for (long id = 0; id < 20_000; id++) {
             add(1, id, id % 1000 + ".0", id % 2 == 0 ? "hot" : "name" + id);
-            if (id == 5000) {
-                contents.startSpilling();
-            } else if (id % 3000 == 0) {
+            if (id % 3000 == 0) {
                 sim.runFor(Duration.ofSeconds(1));
             }
         }
         Expr seven = equal(AMOUNT, numeric("7"));
-        assertThat(contents.prepare(Filter.compile(VIEW, seven), () -> {})).isFalse();
+        var _ = contents.prepare(Filter.compile(VIEW, seven));
         LongStream.range(2, 10_000).forEach(half -> add(-1, 2 * half, 2 * half % 1000 + ".0", "hot"));
         add(-1, 1007, "7.0", "name1007");
         assertThat(ids(hot)).containsExactlyInAnyOrder(0L, 2L);
@@ -109,53 +105,52 @@ class ViewContentsTest {
         assertThat(ids(hot)).containsExactlyInAnyOrder(0L, 2L);
         assertThat(ids(seven)).hasSize(19).contains(7L, 19_007L).doesNotContain(1007L);
         assertThat(ids(Exprs.TRUE)).hasSize(10_001).doesNotHaveDuplicates();
-        Changes candidates = contents.candidates(Filter.compile(VIEW, seven));
-        assertThat(candidates.bags()).as("rows on disk").isNotEmpty();
-        assertThat(candidates.pieces().toList().stream()
-                        .mapToInt(RowBatch::size)
-                        .sum())
+        assertThat(contents.runs().fileBytes()).as("rows on disk").isPositive();
+        assertThat(contents.runs().heapBytes()).isLessThan(100_000);
+        assertThat(Search.of(Filter.compile(VIEW, seven)).count(contents.runs().runs()))
                 .as("rows read for one key")
-                .isLessThan(2000);
+                .isLessThan(50);
     }
 
     @Test
-    void manySpilledViewsShareFewFilesAndLeaveThemWhenMostHaveGone() {
-        List<ViewContents> views = new ArrayList<>();
-        var _ = storage.watchSpillables(visitor -> views.forEach(view -> view.forEachSpillable(visitor)));
-        for (long view = 0; view < 100; view++) {
-            contents = new ViewContents(env, storage, KeyColumns.NONE, 0);
-            views.add(contents);
-            for (long id = 0; id < 300; id++) {
+    void manySmallViewsStayWithinTheLimit() {
+        for (long view = 0; view < 300; view++) {
+            contents = newView(KeyColumns.NONE);
+            for (long id = 0; id < 30; id++) {
                 add(1, 1000 * view + id, "1", "x".repeat(100));
             }
-            contents.startSpilling();
-            sim.runFor(Duration.ofMillis(600));
+            sim.runFor(Duration.ofMillis(10));
         }
-        assertThat(views.stream().map(ViewContentsTest::filesOf).filter(Objects::nonNull))
-                .hasSizeGreaterThan(90);
-        assertThat(views.stream().map(ViewContentsTest::filesOf).distinct()).hasSizeLessThan(20);
-
-        contents = views.get(50);
-        DiskMap shared = filesOf(contents);
-        Changes before = contents.candidates(Filter.compile(VIEW, Exprs.TRUE));
-        add(-1, 50_000, "1", "x".repeat(100));
-        views.retainAll(List.of(contents, views.get(51)));
         sim.runFor(Duration.ofSeconds(2));
 
-        assertThat(filesOf(contents)).isNotNull().isNotSameAs(shared);
+        assertThat(views.stream().mapToLong(view -> view.runs().heapBytes()).sum())
+                .isLessThanOrEqualTo(100_000);
+        contents = views.get(51);
+        Changes before = contents.snapshot();
+        add(-1, 50_000, "1", "x".repeat(100));
         assertThat(ids(Exprs.TRUE))
                 .containsExactlyInAnyOrderElementsOf(
-                        LongStream.range(50_001, 50_300).boxed().toList());
-        assertThat(before.pieces().toList().stream().mapToInt(RowBatch::size).sum())
-                .isEqualTo(300);
-        contents = views.getLast();
-        assertThat(ids(Exprs.TRUE)).hasSize(300).allMatch(id -> id / 1000 == 51);
+                        LongStream.range(50_001, 50_030).boxed().toList());
+        assertThat(before.runs().stream().mapToLong(Run::size).sum()).isEqualTo(30);
     }
 
-    private static @Nullable DiskMap filesOf(ViewContents view) {
-        List<Spillable> indexes = new ArrayList<>();
-        view.forEachSpillable(indexes::add);
-        return indexes.getFirst().onDisk();
+    @Test
+    void rowsThatAreRewrittenOrDeletedTakeNoRoomForLong() {
+        for (int round = 0; round < 50; round++) {
+            for (long id = 0; id < 2000; id++) {
+                add(1, id, Integer.toString(round + 1), "x");
+                if (round > 0) {
+                    add(-1, id, Integer.toString(round), "x");
+                }
+            }
+            sim.runFor(Duration.ofMillis(50));
+            assertThat(contents.runs().byteSize()).isLessThan(100_000);
+            assertThat(contents.runs().runs()).hasSizeLessThan(10);
+        }
+        LongStream.range(0, 2000).forEach(id -> add(-1, id, "50", "x"));
+        sim.runFor(Duration.ofSeconds(3));
+
+        assertThat(contents.runs().byteSize()).isZero();
     }
 
     @Test
@@ -193,9 +188,11 @@ class ViewContentsTest {
         assertFailsAtOnce(Changes.of(errors), Changes.NONE);
     }
 
-    private static void assertFailsAtOnce(Changes added, Changes removed) {
-        assertThatThrownBy(() -> new StreamedRows(new Query(Filter.compile(VIEW, Exprs.TRUE), added, removed)))
-                .isInstanceOf(SqlException.class);
+    private void assertFailsAtOnce(Changes added, Changes removed) {
+        CompletableFuture<List<RowBatch>> rows =
+                new Query(Filter.compile(VIEW, Exprs.TRUE), added, removed, AccessPath.SCAN).run(env);
+        sim.runUntil(rows::isDone);
+        assertThat(rows.exceptionNow()).isInstanceOf(SqlException.class);
     }
 
     private static RowBatch error(long diff, String message) {
@@ -211,9 +208,8 @@ class ViewContentsTest {
 
     private CompletableFuture<List<RowBatch>> run(Expr condition) {
         Filter filter = Filter.compile(VIEW, condition);
-        sim.runUntil(() -> contents.prepare(filter, () -> {}));
-        CompletableFuture<List<RowBatch>> result =
-                new Query(filter, contents.candidates(filter), Changes.NONE).run(env);
+        sim.runUntil(() -> contents.prepare(filter));
+        CompletableFuture<List<RowBatch>> result = new Query(filter, contents.snapshot(), Changes.NONE).run(env);
         sim.runUntil(result::isDone);
         return result;
     }

@@ -1,0 +1,279 @@
+package io.freshet.mirror.contents;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.mirror.runs.IndexKey;
+import io.freshet.mirror.runs.Run;
+import io.freshet.runtime.Env;
+import io.freshet.store.rows.Batches;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One view's rows, as a few runs and the changes that are not sorted yet. A change is only appended. Changes become a run when some
+ * have gathered, and runs of like size are merged, so that each row is written a few times however big the view is.
+ */
+final class RunSet {
+    /** So much is sorted or merged on the loop, in about a millisecond. */
+    private static final long LIGHT_BYTES = 256 << 10;
+
+    /** Changes gather until they are a quarter of the view, within these bounds. */
+    private static final long LEAST_SORTED_BYTES = 4 << 10;
+
+    private static final long MOST_UNSORTED_BYTES = 64 << 10;
+
+    /** A run is merged with those smaller than it when they have so many times its size: while changes come, and once they rest. */
+    private static final double BUSY_RATIO = 3;
+
+    private static final double RESTING_RATIO = 1 / 8.0;
+
+    private final Env env;
+    private final RunMemory memory;
+    private final Runnable onProgress;
+    private final Deque<RowBatch> unsorted = new ArrayDeque<>();
+
+    /** What other threads are sorting, by the numbers of those jobs. */
+    private final Map<Long, List<RowBatch>> sorting = new LinkedHashMap<>();
+
+    /** The runs that other threads are making new ones of. */
+    private final Set<Run> reserved = new HashSet<>();
+
+    /** The biggest first. Readers keep the list, so it is replaced and never changed. */
+    private List<Run> runs = List.of();
+
+    private List<IndexKey> keys;
+    private long unsortedBytes;
+    private long sortingBytes;
+    private long rowBytes;
+    private long sorts;
+
+    /** Readers wait for the sorts up to this one, and not for any that begin later. */
+    private long awaitedSort = -1;
+
+    private boolean isReleasing;
+    private boolean isTidyDue;
+    private int quietTicks;
+
+    /** @param onProgress told when a reader that had to wait may be able to go on */
+    RunSet(Env env, RunMemory memory, List<IndexKey> keys, Runnable onProgress) {
+        this.env = env;
+        this.memory = memory;
+        this.keys = keys;
+        this.onProgress = onProgress;
+    }
+
+    /**
+     * Adds changes, none of them an error.
+     *
+     * @param moreFollow whether nobody will read before many more have come
+     */
+    void add(RowBatch changes, boolean moreFollow) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        Batches.split(changes).forEach(unsorted::add);
+        unsortedBytes += changes.byteSize();
+        quietTicks = 0;
+        // Not at once, since subscribers get the changes first.
+        if (!isTidyDue && unsortedBytes > (moreFollow ? memory.sortedBytes() : gatheredBytes())) {
+            isTidyDue = true;
+            env.schedule(Duration.ZERO, () -> {
+                isTidyDue = false;
+                tidy();
+            });
+        }
+        memory.noteAdded(changes.byteSize());
+    }
+
+    /** Keeps just these indexes, and builds the new ones. */
+    void index(List<IndexKey> wanted) {
+        keys = wanted;
+        runs = runs.stream()
+                .map(run -> reserved.contains(run) ? run : run.keeping(wanted))
+                .toList();
+        tidy();
+    }
+
+    boolean isBuilt(IndexKey key) {
+        for (Run run : runs) {
+            if (!run.has(key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Gets ready for a read, and says whether that is best made now.
+     *
+     * @param hasKey whether it can pass over unsorted rows quickly
+     */
+    boolean settle(boolean hasKey) {
+        if (unsortedBytes > (hasKey ? LEAST_SORTED_BYTES : 0)) {
+            sortAll();
+            merge();
+        }
+        if (isReleasing || unsortedBytes + sortingBytes <= LIGHT_BYTES) {
+            return true;
+        }
+        if (awaitedSort < 0) {
+            awaitedSort = sorts + Math.ceilDiv(unsortedBytes, memory.sortedBytes());
+        }
+        return false;
+    }
+
+    Changes snapshot() {
+        List<RowBatch> loose = new ArrayList<>(unsorted);
+        sorting.values().forEach(loose::addAll);
+        return new Changes(loose, List.of(), runs);
+    }
+
+    List<Run> runs() {
+        return runs;
+    }
+
+    long byteSize() {
+        return rowBytes + unsortedBytes + sortingBytes;
+    }
+
+    long unsortedBytes() {
+        return unsortedBytes;
+    }
+
+    long heapBytes() {
+        return unsortedBytes
+                + sortingBytes
+                + runs.stream().mapToLong(Run::heapBytes).sum();
+    }
+
+    long fileBytes() {
+        return runs.stream().mapToLong(Run::fileBytes).sum();
+    }
+
+    List<Run> idleRuns() {
+        return reserved.isEmpty()
+                ? runs
+                : runs.stream().filter(run -> !reserved.contains(run)).toList();
+    }
+
+    void onTick() {
+        if (++quietTicks > 1 && runs.size() > 1) {
+            merge();
+        }
+    }
+
+    /** Does or starts whatever is due. */
+    void tidy() {
+        if (unsortedBytes > gatheredBytes()) {
+            sortAll();
+        }
+        for (Run run : idleRuns()) {
+            if (!keys.stream().allMatch(run::has)) {
+                rewrite(RunMemory.Work.INDEX, List.of(run));
+            }
+        }
+        merge();
+    }
+
+    void sortAll() {
+        while (unsortedBytes > LIGHT_BYTES && memory.hasThread(RunMemory.Work.SORT, this)) {
+            List<RowBatch> batches = takeUnsorted(memory.sortedBytes());
+            long bytes = Batches.byteSize(batches);
+            long number = ++sorts;
+            List<IndexKey> wanted = keys;
+            sorting.put(number, batches);
+            sortingBytes += bytes;
+            memory.start(RunMemory.Work.SORT, bytes, space -> Run.of(batches, wanted, space), run -> {
+                sorting.remove(number);
+                sortingBytes -= bytes;
+                replace(List.of(), run);
+            });
+        }
+        if (unsortedBytes > 0 && unsortedBytes <= LIGHT_BYTES) {
+            install(List.of(), Run.of(takeUnsorted(LIGHT_BYTES), keys, memory.onHeap()));
+        }
+    }
+
+    void reserve(List<Run> inputs) {
+        reserved.addAll(inputs);
+    }
+
+    /** Takes the result of work on another thread. */
+    void replace(List<Run> inputs, Run result) {
+        inputs.forEach(reserved::remove);
+        install(inputs, result.keeping(keys));
+        tidy();
+        boolean releases = awaitedSort >= 0
+                && (sorts >= awaitedSort || unsortedBytes <= LIGHT_BYTES)
+                && sorting.keySet().stream().allMatch(number -> number > awaitedSort);
+        awaitedSort = releases ? -1 : awaitedSort;
+        isReleasing = releases;
+        onProgress.run();
+        isReleasing = false;
+    }
+
+    private long gatheredBytes() {
+        return Math.clamp(rowBytes / 4, LEAST_SORTED_BYTES, MOST_UNSORTED_BYTES);
+    }
+
+    private List<RowBatch> takeUnsorted(long leastBytes) {
+        List<RowBatch> taken = new ArrayList<>();
+        long bytes = 0;
+        while (!unsorted.isEmpty() && bytes < leastBytes) {
+            taken.add(unsorted.remove());
+            bytes += taken.getLast().byteSize();
+        }
+        unsortedBytes -= bytes;
+        return taken;
+    }
+
+    private void merge() {
+        List<Run> idle = idleRuns();
+        long smaller = 0;
+        long negative = 0;
+        for (Run run : idle) {
+            smaller += run.rowBytes();
+            negative += run.negativeBytes();
+        }
+        // Each row that is taken back cancels another, so half of all this is then waste.
+        boolean isWasteful = reserved.isEmpty() && 4 * negative >= smaller;
+        double ratio = quietTicks > 1 ? RESTING_RATIO : BUSY_RATIO;
+        for (int first = 0; first < idle.size() - 1; first++) {
+            long own = idle.get(first).rowBytes();
+            smaller -= own;
+            if (isWasteful || own <= LEAST_SORTED_BYTES || (double) smaller >= ratio * (double) own) {
+                rewrite(RunMemory.Work.MERGE, idle.subList(first, idle.size()));
+                return;
+            }
+        }
+    }
+
+    private void rewrite(RunMemory.Work kind, List<Run> inputs) {
+        List<IndexKey> wanted = keys;
+        long bytes = inputs.stream().mapToLong(Run::rowBytes).sum();
+        if (bytes <= LIGHT_BYTES) {
+            install(inputs, Run.merge(inputs, wanted, memory.onHeap()));
+        } else if (memory.hasThread(kind, this)) {
+            reserve(inputs);
+            memory.start(kind, bytes, space -> Run.merge(inputs, wanted, space), run -> replace(inputs, run));
+        }
+    }
+
+    private void install(List<Run> inputs, Run result) {
+        List<Run> next = new ArrayList<>(runs);
+        next.removeAll(inputs);
+        if (result.size() > 0) {
+            next.add(result);
+        }
+        next.sort(Comparator.comparingLong(Run::rowBytes).reversed());
+        runs = next;
+        rowBytes = next.stream().mapToLong(Run::rowBytes).sum();
+    }
+}

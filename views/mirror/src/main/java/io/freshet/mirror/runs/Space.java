@@ -1,0 +1,41 @@
+package io.freshet.mirror.runs;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskException;
+
+/**
+ * Where new runs go.
+ *
+ * @param mostHeapBytes a run's rows, or one of its indexes, that may take more than this go to a file
+ */
+public record Space(Env env, long mostHeapBytes) {
+    /** Well within what an array can hold. */
+    private static final long MOST_ARRAY_BYTES = 1L << 30;
+
+    Blocks.Writer writer(long expectedBytes) {
+        return expectedBytes <= Math.min(mostHeapBytes, MOST_ARRAY_BYTES)
+                ? HeapBlocks.writer((int) expectedBytes)
+                : newFile();
+    }
+
+    /** How much may be sorted at a time. */
+    public long sortedBytes() {
+        return Math.clamp(mostHeapBytes / 4, 64 << 10, 4 << 20);
+    }
+
+    /** What is left of it, where several runs share the heap. */
+    public Space less(long heapBytes) {
+        return new Space(env, Math.max(0, mostHeapBytes - heapBytes));
+    }
+
+    BlockFile newFile() {
+        return new BlockFile(env.disk().newFile(), this::stopNode);
+    }
+
+    /** The reader may catch the exception, but the rows are no better for that. A node that starts again fetches them anew. */
+    private void stopNode(DiskException damage) {
+        env.execute(() -> {
+            throw damage;
+        });
+    }
+}
