@@ -23,7 +23,7 @@ ALTER TABLE s.t RENAME TO z
 LISTEN z
 TRUNCATE s.t, other.t
 SELECT to_tsvector('a')
-SELECT '{}'::jsonb @? '$.a'
+SELECT jsonb_path_exists_tz('{}', '$.a')
 SELECT bit_or(a) FROM s.t
 SELECT jsonb_each('{}')
 SELECT rank(1) WITHIN GROUP (ORDER BY a) FROM s.t
@@ -32,7 +32,7 @@ SELECT make_date(year => 1, month => 1, day => 1)
 SELECT last_value(a) OVER (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING EXCLUDE TIES) FROM s.t
 SELECT json_array(1, 2)
 SELECT current_time
-SELECT * FROM jsonb_to_recordset('[]') AS r (a integer[])
+SELECT * FROM jsonb_to_recordset('[]') AS r (a jsonb[])
 SELECT ROW(a) IS DISTINCT FROM NULL FROM s.t
 UPDATE s.t SET a = 1 RETURNING old.a
 SELECT count(*) OVER (PARTITION BY NOT a >= 2) FROM s.t GROUP BY ROLLUP (a < 2, NOT a >= 2)

@@ -73,6 +73,22 @@ public enum SqlState {
     INVALID_ESCAPE_SEQUENCE("22025"),
     @Tag(30)
     ARRAY_SUBSCRIPT_ERROR("2202E"),
+    @Tag(200)
+    INVALID_ARGUMENT_FOR_SQL_JSON_DATETIME_FUNCTION("22031"),
+    @Tag(201)
+    INVALID_SQL_JSON_SUBSCRIPT("22033"),
+    @Tag(202)
+    NON_NUMERIC_SQL_JSON_ITEM("22036"),
+    @Tag(203)
+    SINGLETON_SQL_JSON_ITEM_REQUIRED("22038"),
+    @Tag(204)
+    SQL_JSON_ARRAY_NOT_FOUND("22039"),
+    @Tag(205)
+    SQL_JSON_MEMBER_NOT_FOUND("2203A"),
+    @Tag(206)
+    SQL_JSON_NUMBER_NOT_FOUND("2203B"),
+    @Tag(207)
+    SQL_JSON_OBJECT_NOT_FOUND("2203C"),
     @Tag(31)
     INVALID_TEXT_REPRESENTATION("22P02"),
     @Tag(32)
@@ -224,5 +240,10 @@ public enum SqlState {
     /** The five characters that a client sees. */
     public String code() {
         return code;
+    }
+
+    /** Whether it says that a value is wrong, and not that something is unsupported or too big. */
+    public boolean isDataException() {
+        return code.startsWith("22");
     }
 }

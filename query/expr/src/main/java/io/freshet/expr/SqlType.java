@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,6 +204,19 @@ public record SqlType(
                 });
     }
 
+    /** The type that computes on a followed column's values, if Freshet has one for their text. Otherwise this type. */
+    public SqlType computedAs() {
+        return scalar().detail instanceof TypeDetail.Opaque opaque
+                        && opaque.schema().equals("pg_catalog")
+                ? Stream.of(TypeKind.values())
+                        .filter(each ->
+                                each.isFollowedAsText() && each.catalogName().equals(opaque.name()))
+                        .findFirst()
+                        .map(each -> withScalar(of(each)))
+                        .orElse(this)
+                : this;
+    }
+
     public boolean hasModifier() {
         return modifier != NO_MODIFIER;
     }
@@ -248,6 +262,8 @@ public record SqlType(
     /** Whether values have an equality, and so can be grouped. Then they also have an order, if only Freshet's own. */
     public boolean isComparable() {
         return scalar().kind != TypeKind.JSON
+                && scalar().kind != TypeKind.JSONPATH
+                && !scalar().kind.isShape()
                 && !(scalar().detail instanceof TypeDetail.Opaque opaque && !opaque.exactEquality());
     }
 

@@ -86,6 +86,18 @@ public enum TypeKind {
     /** BYTES: as {@link #INET}. */
     @Tag(27)
     CIDR(650, 651, "cidr", "cidr", 'I', -1),
+    /** BYTES, as for all shapes: see {@code Coordinates}. */
+    @Tag(39)
+    POINT(600, 1017, "point", "point", 'G', 16),
+    @Tag(40)
+    BOX(603, 1020, "box", "box", 'G', 32),
+    @Tag(41)
+    POLYGON(604, 1027, "polygon", "polygon", 'G', -1),
+    @Tag(42)
+    CIRCLE(718, 719, "circle", "circle", 'G', 24),
+    /** BYTES: the normalised text. */
+    @Tag(43)
+    JSONPATH(4072, 4073, "jsonpath", "jsonpath", 'U', -1),
     /** BYTES, as for all ranges: see {@code Range}. */
     @Tag(28)
     INT4RANGE(3904, 3905, "int4range", "int4range", 'R', -1),
@@ -192,6 +204,15 @@ public enum TypeKind {
 
     public boolean isFloat() {
         return this == FLOAT4 || this == FLOAT8;
+    }
+
+    public boolean isShape() {
+        return category == 'G';
+    }
+
+    /** Whether a followed column of it is {@link #OPAQUE}, as stored folders have it, and is read as this kind where it is used. */
+    public boolean isFollowedAsText() {
+        return isShape() || this == JSONPATH;
     }
 
     public boolean isString() {

@@ -1,5 +1,6 @@
 package io.freshet.expr;
 
+import io.freshet.core.SqlState;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import java.sql.SQLException;
@@ -26,7 +27,10 @@ class ConditionalsTest {
                             ? 150
                             : left.kind().category() == right.kind().category() ? 20 : 1;
                     for (int i = 0; i < draws * Samples.ROUNDS; i++) {
-                        oracle.check(Term.call(samples.pick(COMPARISONS), samples.term(left), samples.term(right)));
+                        oracle.check(
+                                Term.call(samples.pick(COMPARISONS), samples.term(left), samples.term(right)),
+                                (ours, theirs) -> ours.equals(theirs)
+                                        || (left.kind().isShape() && ours.failedWith(SqlState.FEATURE_NOT_SUPPORTED)));
                     }
                 }
             }

@@ -40,6 +40,14 @@ class FunctionsTest {
             "sinh",
             "cosh",
             "tanh",
+            "sind",
+            "cosd",
+            "tand",
+            "cotd",
+            "asind",
+            "acosd",
+            "atand",
+            "atan2d",
             "date_part");
     /** Their integers are kept small, since a result grows with them or PostgreSQL's own arithmetic wraps. */
     private static final Set<String> GROWING = Set.of("repeat", "lpad", "rpad", "round", "trunc", "right");
@@ -159,6 +167,10 @@ class FunctionsTest {
         if (name.startsWith("regexp_") && type.equals(SqlType.INT4)) {
             return Term.literal(samples.pick(List.of("0", "1", "1", "1", "1", "2", "2", "5")), type)
                     .asColumn();
+        }
+        if (name.equals("circle") && place == 1) {
+            // PostgreSQL too makes a circle of a negative radius, and can't read it back.
+            return Term.call("abs", samples.term(type));
         }
         if (name.startsWith("convert_") && place == 1) {
             return Term.literal("UTF8", type);

@@ -143,7 +143,9 @@ final class Oracle implements AutoCloseable {
                     oid,
                     row.getString(1),
                     row.getString(2),
-                    binary.replaceFirst("^ff(f80{12}|c00000)$", "NaN".equals(row.getString(1)) ? "7f$1" : "$0"));
+                    String.valueOf(row.getString(1)).contains("NaN")
+                            ? binary.replaceAll("ff(f80{12}|c00000$)", "7f$1")
+                            : binary);
         } catch (SQLException e) {
             return Answer.failure(e.getSQLState());
         }

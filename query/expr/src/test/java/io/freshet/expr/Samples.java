@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -101,8 +102,23 @@ final class Samples {
                                 random.nextInt(-30, 30) * random.nextInt(2),
                                 random.nextInt(-70, 70),
                                 random.nextLong() >> 25);
+            case POINT, BOX, POLYGON, CIRCLE -> shape(type.kind());
             default -> pick(valid(type));
         };
+    }
+
+    /** Its numbers are mostly on a small grid, or about the tolerance away from it. */
+    String shape(TypeKind kind) {
+        int numbers = switch (kind) {
+            case POINT -> 2;
+            case CIRCLE -> 3;
+            case BOX -> 4;
+            default -> 2 * random.nextInt(1, 7);
+        };
+        double blur = pick(List.of(0.0, 0.0, 2e-6, 1.0));
+        return Stream.generate(() -> Double.toString(random.nextInt(5) + blur * random.nextDouble()))
+                .limit(numbers)
+                .collect(Collectors.joining(","));
     }
 
     private double magnitude() {

@@ -76,7 +76,8 @@ class ValueFormsTest {
             try {
                 value = forms.receive(damaged);
             } catch (SqlException e) {
-                assertThat(e.state().code()).matches("22...|0A000|42804");
+                assertThat(e.state().code())
+                        .matches(type.kind() == TypeKind.JSONPATH ? "22...|0A000|42601" : "22...|0A000|42804");
                 continue;
             }
             assertThat(forms.parse(forms.format(value))).as(forms.format(value)).isEqualTo(value);

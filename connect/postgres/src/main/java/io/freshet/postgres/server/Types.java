@@ -83,6 +83,7 @@ final class Types {
         // The OIDs that Freshet gives to an extension's type may be any other type's here.
         SqlType same = SqlType.ofOid((int) oid)
                 .filter(type -> type.scalar().kind() != TypeKind.CITEXT)
+                .filter(type -> !type.scalar().kind().isFollowedAsText())
                 .orElse(null);
         if (same != null && !(same.isArray() && dimensions > 1)) {
             SqlType scalar = completed(new SqlType(same.scalar().kind(), modifier, null));

@@ -3,6 +3,7 @@ package io.freshet.expr.function;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Floats;
 import io.freshet.expr.value.JsonText;
 import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.ValueType;
@@ -80,7 +81,7 @@ public final class AggregateParts {
         double quotient = Numerics.decimal(a.get(0))
                 .divide(Numerics.decimal(a.get(1)), MathContext.DECIMAL128)
                 .doubleValue();
-        return Datum.ofDouble(FloatFunctions.inRange(quotient, Math.signum(quotient), 1));
+        return Datum.ofDouble(Floats.inRange(quotient, Math.signum(quotient), 1));
     }
 
     private static Datum sortKey(Arguments a) {

@@ -30,6 +30,9 @@ public final class Builtins {
     /** Likewise a timestamp as one with a time zone. */
     public static final String COMPARED_INSTANT = "$compared_instant";
 
+    /** Whether a text can be read as the type of the NULL that comes with it. */
+    public static final String READABLE = "$readable";
+
     /** The sum of two floats, which overflows to an infinity. */
     public static final String UNCHECKED_SUM = "$unchecked_sum";
 
@@ -66,6 +69,9 @@ public final class Builtins {
         MoneyFunctions.define(library);
         NetworkFunctions.define(library);
         RangeFunctions.define(library);
+        DegreeFunctions.define(library);
+        ShapeFunctions.define(library);
+        JsonPathFunctions.define(library);
         return library.overloads;
     }
 

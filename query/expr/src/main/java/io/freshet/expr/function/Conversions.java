@@ -131,6 +131,9 @@ public final class Conversions {
         if (to.isString() && to != TypeKind.NAME) {
             return Body.of(a -> toText(a, 0));
         }
+        if (from.isShape() && to.isShape()) {
+            return ShapeFunctions.cast(from, to);
+        }
         if (from == TypeKind.JSONB && (to.category() == 'N' || to == TypeKind.BOOLEAN)) {
             return Body.of(a -> fromJsonScalar(a.json(0), to));
         }

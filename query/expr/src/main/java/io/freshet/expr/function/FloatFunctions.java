@@ -1,9 +1,13 @@
 package io.freshet.expr.function;
 
+import static io.freshet.expr.value.Floats.inRange;
+import static io.freshet.expr.value.Floats.noOverflow;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Floats;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
@@ -13,7 +17,7 @@ import java.util.function.DoubleUnaryOperator;
  * computes the same bits.
  */
 final class FloatFunctions {
-    private static final double RADIANS_PER_DEGREE = 0.017453292519943295;
+    static final double RADIANS_PER_DEGREE = 0.017453292519943295;
 
     private FloatFunctions() {}
 
@@ -41,12 +45,7 @@ final class FloatFunctions {
         binary(library, "+" + types, (x, y) -> noOverflow(narrow.applyAsDouble(x + y), x, y));
         binary(library, "-" + types, (x, y) -> noOverflow(narrow.applyAsDouble(x - y), x, y));
         binary(library, "*" + types, (x, y) -> inRange(narrow.applyAsDouble(x * y), x, y));
-        binary(library, "/" + types, (x, y) -> {
-            if (y == 0 && !Double.isNaN(x)) {
-                throw Errors.divisionByZero();
-            }
-            return inRange(narrow.applyAsDouble(x / y), x, y);
-        });
+        binary(library, "/" + types, (x, y) -> inRange(narrow.applyAsDouble(Floats.over(x, y)), x, y));
     }
 
     private static void definePowers(Library library) {
@@ -112,33 +111,18 @@ final class FloatFunctions {
         return value;
     }
 
-    private static double noOverflow(double result, double x, double y) {
-        if (Double.isInfinite(result) && Double.isFinite(x) && Double.isFinite(y)) {
-            throw Errors.outOfRange("value out of range: overflow");
-        }
-        return result;
-    }
-
-    /** The result, unless it became infinite or zero although neither operand is. */
-    static double inRange(double result, double x, double y) {
-        if (result == 0 && x != 0 && y != 0 && Double.isFinite(x) && Double.isFinite(y)) {
-            throw Errors.outOfRange("value out of range: underflow");
-        }
-        return noOverflow(result, x, y);
-    }
-
-    private static double inDomain(double result, double x) {
+    static double inDomain(double result, double x) {
         if (Double.isNaN(result) && !Double.isNaN(x)) {
             throw Errors.outOfRange("input is out of range");
         }
         return result;
     }
 
-    private static void unary(Library library, String names, DoubleUnaryOperator f) {
+    static void unary(Library library, String names, DoubleUnaryOperator f) {
         library.word(names + "(float8) float8", x -> word(f.applyAsDouble(real(x))));
     }
 
-    private static void binary(Library library, String declaration, DoubleBinaryOperator f) {
+    static void binary(Library library, String declaration, DoubleBinaryOperator f) {
         library.words(declaration, (x, y) -> word(f.applyAsDouble(real(x), real(y))));
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.expr.function;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.value.Numerics;
@@ -18,6 +20,20 @@ final class GenericFunctions {
         library.takingNulls("least(anyelement...) anyelement", a -> extreme(a, -1));
         library.takingNulls("num_nulls(any...) int4", a -> Datum.of(nulls(a)));
         library.takingNulls("num_nonnulls(any...) int4", a -> Datum.of(a.count() - nulls(a)));
+        library.takingNulls(Builtins.READABLE + "(text, any) bool", a -> a.isNull(0) ? Datum.NULL : isReadable(a));
+    }
+
+    /** What Freshet can't tell, or would exceed a limit to tell, stays an error. */
+    private static Datum isReadable(Arguments a) {
+        try {
+            a.valueType(1).parse(a.text(0));
+            return Datum.TRUE;
+        } catch (SqlException e) {
+            if (!e.state().isDataException() && e.state() != SqlState.SYNTAX_ERROR) {
+                throw e;
+            }
+            return Datum.FALSE;
+        }
     }
 
     private static Datum key(Arguments a) {

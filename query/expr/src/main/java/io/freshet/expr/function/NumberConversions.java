@@ -4,11 +4,10 @@ import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.Floats;
 import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.ValueType;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 
 /** Casts among the integers, {@code numeric} and the floats. */
@@ -22,7 +21,7 @@ final class NumberConversions {
         }
         if (to == TypeKind.NUMERIC) {
             return from.isFloat()
-                    ? Body.of(a -> toNumeric(a.real(0), from == TypeKind.FLOAT4 ? 6 : 15))
+                    ? Body.of(a -> Numerics.ofFloat(a.real(0), from == TypeKind.FLOAT4 ? 6 : Numerics.FLOAT8_DIGITS))
                     : new Body(a -> Numerics.of(a.word(0), 0), true, (x, _) -> Numerics.pack(x, 0));
         }
         if (from.isFloat()) {
@@ -56,17 +55,9 @@ final class NumberConversions {
         return Numerics.isFinite(numeric) ? Numerics.decimal(numeric).doubleValue() : Numerics.magnitudeClass(numeric);
     }
 
-    /** Keeps only the digits that the float can be trusted with. */
-    private static Datum toNumeric(double value, int digits) {
-        if (!Double.isFinite(value)) {
-            return Numerics.nonFinite(value);
-        }
-        return Numerics.of(new BigDecimal(value, new MathContext(digits, RoundingMode.HALF_EVEN)).stripTrailingZeros());
-    }
-
     private static long fromFloat(double value, TypeKind to) {
         if (to.isFloat()) {
-            return FloatFunctions.word(FloatFunctions.inRange((float) value, value, value));
+            return FloatFunctions.word(Floats.inRange((float) value, value, value));
         }
         double whole = Math.rint(value);
         if (!(whole >= -0x1p63 && whole < 0x1p63)) {

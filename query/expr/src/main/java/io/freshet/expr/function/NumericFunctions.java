@@ -28,9 +28,9 @@ final class NumericFunctions {
                         (x, y) -> Numerics.addWords(x, Numerics.negateWord(y))));
         library.define(
                 "*" + BINARY,
-                new Body(a -> combine(a, NumericFunctions::multiply, (x, y) -> x * y), true, Numerics::multiplyWords));
+                new Body(a -> combine(a, Numerics::multiply, (x, y) -> x * y), true, Numerics::multiplyWords));
         library.strict("/" + BINARY, a -> combine(a, Numerics::divide, NumericFunctions::divideClasses));
-        library.strict("div" + BINARY, a -> combine(a, NumericFunctions::quotient, NumericFunctions::divideClasses));
+        library.strict("div" + BINARY, a -> combine(a, Numerics::quotient, NumericFunctions::divideClasses));
         library.strict("% mod" + BINARY, NumericFunctions::remainder);
         library.strict("+" + UNARY, a -> a.get(0));
         library.strict("-" + UNARY, a -> map(a, BigDecimal::negate, x -> -x));
@@ -71,18 +71,6 @@ final class NumericFunctions {
         return Double.isFinite(value) ? Numerics.of((long) value, 0) : Numerics.nonFinite(value);
     }
 
-    private static BigDecimal multiply(BigDecimal left, BigDecimal right) {
-        BigDecimal product = left.multiply(right);
-        return product.setScale(Math.min(product.scale(), Numerics.MAX_SCALE), RoundingMode.HALF_UP);
-    }
-
-    private static BigDecimal quotient(BigDecimal dividend, BigDecimal divisor) {
-        if (divisor.signum() == 0) {
-            throw Errors.divisionByZero();
-        }
-        return dividend.divide(divisor, 0, RoundingMode.DOWN);
-    }
-
     private static double divideClasses(double dividend, double divisor) {
         if (divisor == 0 && !Double.isNaN(dividend)) {
             throw Errors.divisionByZero();
@@ -94,7 +82,7 @@ final class NumericFunctions {
         if (Numerics.isFinite(a.get(0)) && Double.isInfinite(Numerics.magnitudeClass(a.get(1)))) {
             return a.get(0);
         }
-        return combine(a, (x, y) -> x.subtract(quotient(x, y).multiply(y)), (x, y) -> divideClasses(x, y) * 0);
+        return combine(a, Numerics::remainder, (x, y) -> divideClasses(x, y) * 0);
     }
 
     private static Datum round(Arguments a, RoundingMode mode) {

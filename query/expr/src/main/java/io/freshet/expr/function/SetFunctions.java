@@ -36,8 +36,12 @@ public final class SetFunctions {
     public static List<Output> outputs(String name) {
         String array = "$" + name;
         return switch (name) {
-            case "unnest", "generate_series", "generate_subscripts", "json_object_keys", "jsonb_object_keys" ->
-                List.of(new Output(null, array, false));
+            case "unnest",
+                    "generate_series",
+                    "generate_subscripts",
+                    "json_object_keys",
+                    "jsonb_object_keys",
+                    "jsonb_path_query" -> List.of(new Output(null, array, false));
             case "string_to_table", "regexp_split_to_table" ->
                 List.of(new Output(null, name.replace("table", "array"), false));
             case "regexp_matches" -> List.of(new Output(null, array, true));

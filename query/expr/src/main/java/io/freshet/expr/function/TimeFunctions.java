@@ -7,6 +7,7 @@ import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Floats;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.TimeZones;
 import io.freshet.expr.value.Times;
@@ -184,7 +185,7 @@ final class TimeFunctions {
         if (!Double.isFinite(seconds)) {
             throw Interval.outOfRange();
         }
-        return whole.plus(Interval.of(0, 0, 1).times(FloatFunctions.inRange(seconds * MICROS_PER_SECOND, seconds, 1)));
+        return whole.plus(Interval.of(0, 0, 1).times(Floats.inRange(seconds * MICROS_PER_SECOND, seconds, 1)));
     }
 
     private static long ofUnixSeconds(double seconds) {

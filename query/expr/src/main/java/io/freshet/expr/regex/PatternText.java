@@ -1,7 +1,7 @@
 package io.freshet.expr.regex;
 
 import io.freshet.core.SqlException;
-import io.freshet.expr.value.Errors;
+import io.freshet.core.SqlState;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,8 @@ final class PatternText {
         this.text = source.pattern();
         for (char flag : source.flags().toCharArray()) {
             if (flag != 'g' && !set(flag)) {
-                throw Errors.invalidParameter("invalid regular expression option: \"" + flag + "\"");
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE, "invalid regular expression option: \"" + flag + "\"");
             }
         }
         literal = literal || accept("***=");

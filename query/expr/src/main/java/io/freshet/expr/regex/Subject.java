@@ -1,8 +1,9 @@
 package io.freshet.expr.regex;
 
 import com.ibm.icu.text.UnicodeSet;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.Effort;
-import io.freshet.expr.value.Errors;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 
@@ -34,7 +35,7 @@ final class Subject {
             meteredSteps = steps;
         }
         if (steps > MAX_STEPS) {
-            throw Errors.limitExceeded("matching the regular expression takes too long");
+            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "matching the regular expression takes too long");
         }
     }
 

@@ -73,6 +73,8 @@ final class CastRules {
             case INT4, INT8, NUMERIC -> to == TypeKind.MONEY;
             case MONEY -> to == TypeKind.NUMERIC;
             case INET -> to == TypeKind.CIDR;
+            case POINT -> to == TypeKind.BOX;
+            case BOX -> to == TypeKind.POLYGON;
             case JSONB -> to == TypeKind.JSON;
             default -> false;
         };
@@ -84,6 +86,7 @@ final class CastRules {
                 || switch (from) {
                     case INT4 -> to == TypeKind.BOOLEAN || to == TypeKind.CHAR;
                     case BOOLEAN, CHAR -> to == TypeKind.INT4;
+                    case BOX, POLYGON, CIRCLE -> to.isShape();
                     case JSONB -> to == TypeKind.BOOLEAN || NUMBERS.contains(to);
                     default -> false;
                 };

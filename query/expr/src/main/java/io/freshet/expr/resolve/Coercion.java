@@ -100,6 +100,12 @@ final class Coercion {
         if (typed.type().equals(type)) {
             return typed;
         }
+        if (type.scalar().kind().isFollowedAsText()) {
+            typed = computable(typed);
+            if (typed.type().equals(type)) {
+                return typed;
+            }
+        }
         if (!CastRules.allows(typed.type(), type, context) || isOtherCurrency(typed.type(), type)) {
             if (typed.type().scalar().kind() == TypeKind.OPAQUE) {
                 throw typed.type().refusal("casting");
@@ -116,6 +122,12 @@ final class Coercion {
                 Encodings.guardCast(conventions.encoding(), typed, type),
                 type,
                 context == CastContext.EXPLICIT && type.hasModifier())));
+    }
+
+    /** A followed column of shapes or paths as values, in place of their text. */
+    static Expr computable(Expr operand) {
+        SqlType type = operand.type().computedAs();
+        return type.equals(operand.type()) ? operand : new Expr.Cast(operand, type, false);
     }
 
     static boolean isOtherCurrency(SqlType from, SqlType to) {

@@ -66,7 +66,9 @@ final class Comparisons {
         }
         if (left.isArray() && right.isArray() && !(left.isComparable() && right.isComparable())) {
             throw new SqlException(
-                    SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
+                    SqlState.UNDEFINED_FUNCTION,
+                    "could not identify an equality operator for type "
+                            + (left.isComparable() ? right : left).scalar());
         }
         boolean comparable = left.isComparable() && right.isComparable();
         return Overloads.choose(symbol, comparable ? SIGNATURES : List.of(), List.of(left, right))

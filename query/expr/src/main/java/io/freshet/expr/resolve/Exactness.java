@@ -79,9 +79,7 @@ final class Exactness {
         } else if (name.equals("concat") || name.equals("concat_ws") || name.equals("format")) {
             arguments.forEach(argument -> checkOutput(argument.type()));
         }
-        boolean ofArrays =
-                arguments.stream().anyMatch(argument -> argument.type().isArray());
-        if (CARRYING.contains(name) || (ofArrays && (name.equals("||") || EQUATING.contains(name)))) {
+        if (onlyCarries(name, arguments)) {
             return;
         }
         for (Expr argument : arguments) {
@@ -89,6 +87,12 @@ final class Exactness {
                 throw argument.type().refusal(ORDERING.contains(name) ? "ordering" : "computing on");
             }
         }
+    }
+
+    static boolean onlyCarries(String name, List<Expr> arguments) {
+        boolean ofArrays =
+                arguments.stream().anyMatch(argument -> argument.type().isArray());
+        return CARRYING.contains(name) || (ofArrays && (name.equals("||") || EQUATING.contains(name)));
     }
 
     /** PostgreSQL's cast of {@code xml} gives the stored text, with a declaration that the server never sends. */

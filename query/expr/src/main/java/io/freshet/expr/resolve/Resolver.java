@@ -176,6 +176,13 @@ public final class Resolver {
 
     /** {@code container[index]}. */
     public Expr subscript(Expr container, Expr index) {
+        TypeKind shape = container.type().computedAs().kind();
+        if (shape == TypeKind.POINT || shape == TypeKind.BOX) {
+            return Evaluator.foldNode(new Expr.Call(
+                    Builtins.SUBSCRIPT,
+                    List.of(Coercion.computable(container), cast(index, SqlType.INT4, CastContext.ASSIGNMENT)),
+                    shape == TypeKind.POINT ? SqlType.FLOAT8 : SqlType.of(TypeKind.POINT)));
+        }
         if (container.type().kind() == TypeKind.OPAQUE) {
             throw container.type().refusal("subscripting");
         }
@@ -327,7 +334,10 @@ public final class Resolver {
         return coercion.folded(call(name, name, arguments));
     }
 
-    private Expr call(String written, String name, List<Expr> arguments) {
+    private Expr call(String written, String name, List<Expr> given) {
+        List<Expr> arguments = Exactness.onlyCarries(name, given)
+                ? given
+                : given.stream().map(Coercion::computable).toList();
         Expr caseless = new CitextCalls(this).rewrite(name, arguments);
         if (caseless != null) {
             return caseless;

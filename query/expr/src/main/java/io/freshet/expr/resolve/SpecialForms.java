@@ -1,6 +1,7 @@
 package io.freshet.expr.resolve;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -46,6 +47,10 @@ final class SpecialForms {
     private Expr extreme(String name, List<Expr> arguments) {
         List<Expr> operands = resolver.unify(Ascii.upper(name), arguments);
         SqlType type = operands.getFirst().type();
+        if (type.kind().isShape()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "could not identify a comparison function for type " + type);
+        }
         Comparisons.operandTypes("<", type, type);
         return Evaluator.foldNode(new Expr.Call(name, Exactness.checked(name, operands), type));
     }

@@ -3,6 +3,7 @@ package io.freshet.expr.value;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
@@ -15,15 +16,27 @@ import java.util.stream.Collectors;
 
 /** One-dimensional arrays. They sort element by element, with NULL above any value. */
 record ArrayType(ValueType element, int elementOid) implements ValueType {
-    private static final Pattern ELEMENT = Pattern.compile("""
+    /** What stands between elements. */
+    private record Separator(String text, Pattern element, Pattern needsQuotes) {
+        Separator(String text) {
+            this(
+                    text,
+                    Pattern.compile(ELEMENT.replace(",", text), Pattern.COMMENTS | Pattern.DOTALL),
+                    Pattern.compile(NEEDS_QUOTES.replace(",", text)));
+        }
+    }
+
+    private static final String ELEMENT = """
             \\s*+ (?: "(?<quoted>(?:[^"\\\\]|\\\\.)*+)" | (?<bare>(?:\\s*+(?:[^"\\\\{},\\s]|\\\\.))++) )
             \\s*+ (?: , | (?<last>}\\s*+\\z) )
-            """, Pattern.COMMENTS | Pattern.DOTALL);
+            """;
     private static final Pattern START =
             Pattern.compile("\\s*+(?:\\[(?:1:)?(?<length>[1-9]\\d*+)]\\s*+=\\s*+)?+\\{(?<last>\\s*+}\\s*+\\z)?");
     private static final Pattern OTHER_SHAPE = Pattern.compile("\\s*+(\\{\\s*+\\{|\\[(?!1:)-?\\d++:)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-    private static final Pattern NEEDS_QUOTES = Pattern.compile("[\\s{},\"\\\\]|\\A(?i:null)?\\z");
+    private static final String NEEDS_QUOTES = "[\\s{},\"\\\\]|\\A(?i:null)?\\z";
+    private static final Separator COMMA = new Separator(",");
+    private static final Separator SEMICOLON = new Separator(";");
     private static final int NULL_LENGTH = -1;
 
     @Override
@@ -34,7 +47,9 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
         String length = matched ? match.group("length") : null;
         while (matched && match.group("last") == null) {
             int end = match.end();
-            matched = match.usePattern(ELEMENT).region(end, text.length()).lookingAt();
+            matched = match.usePattern(separator().element)
+                    .region(end, text.length())
+                    .lookingAt();
             if (matched) {
                 elements.add(parseElement(match));
             }
@@ -61,11 +76,15 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
     public String format(Datum value) {
         return ArrayValues.elements(value).stream()
                 .map(item -> item.isNull() ? "NULL" : quoted(element.format(item)))
-                .collect(Collectors.joining(",", "{", "}"));
+                .collect(Collectors.joining(separator().text, "{", "}"));
     }
 
-    private static String quoted(String text) {
-        return NEEDS_QUOTES.matcher(text).find()
+    private Separator separator() {
+        return elementOid == TypeKind.BOX.oid() ? SEMICOLON : COMMA;
+    }
+
+    private String quoted(String text) {
+        return separator().needsQuotes.matcher(text).find()
                 ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
                 : text;
     }

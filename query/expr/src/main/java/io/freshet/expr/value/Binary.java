@@ -4,7 +4,21 @@ import java.nio.ByteBuffer;
 
 /** Fixed-width pieces of the wire protocol's binary forms, which are big-endian. */
 final class Binary {
+    private static final byte VERSION = 1;
+
     private Binary() {}
+
+    /** The text that follows the version of its format. */
+    static String versioned(byte[] binary, String type) {
+        if (binary.length == 0 || binary[0] != VERSION) {
+            throw Errors.invalidBinary(type);
+        }
+        return Utf8.decode(binary, 1, binary.length - 1);
+    }
+
+    static byte[] withVersion(byte[] text) {
+        return ByteBuffer.allocate(1 + text.length).put(VERSION).put(text).array();
+    }
 
     static ByteBuffer exactly(byte[] binary, int length, String type) {
         if (binary.length != length) {

@@ -7,13 +7,10 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.locale.TextOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.util.Map;
 
 /** {@code jsonb}, kept as its normalised text. */
 record JsonbType(TextOrder strings) implements ValueType {
-    private static final byte BINARY_VERSION = 1;
-
     @Override
     public Datum parse(String text) {
         return Jsonb.toDatum(Jsonb.read(text));
@@ -26,18 +23,12 @@ record JsonbType(TextOrder strings) implements ValueType {
 
     @Override
     public Datum receive(byte[] binary) {
-        if (binary.length == 0 || binary[0] != BINARY_VERSION) {
-            throw Errors.invalidBinary("jsonb");
-        }
-        return parse(binary, 1, binary.length - 1);
+        return parse(Binary.versioned(binary, "jsonb"));
     }
 
     @Override
     public byte[] send(Datum value) {
-        return ByteBuffer.allocate(1 + value.bytes().length)
-                .put(BINARY_VERSION)
-                .put(value.bytes())
-                .array();
+        return Binary.withVersion(value.bytes());
     }
 
     @Override

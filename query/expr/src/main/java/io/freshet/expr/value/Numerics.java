@@ -6,6 +6,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.stream.LongStream;
@@ -22,6 +23,9 @@ public final class Numerics {
 
     /** What word arithmetic gives when the result needs BYTES. It is no value's word. */
     public static final long NO_WORD = Long.MIN_VALUE;
+
+    /** How many digits of a double can be trusted. */
+    public static final int FLOAT8_DIGITS = 15;
 
     public static final int MAX_SCALE = 16_383;
     public static final int MAX_WHOLE_DIGITS = 131_072;
@@ -72,6 +76,29 @@ public final class Numerics {
                 .putShort((short) scaled.scale())
                 .put(bytes)
                 .array());
+    }
+
+    /** Keeps only this many digits. */
+    public static Datum ofFloat(double value, int digits) {
+        return Double.isFinite(value)
+                ? of(new BigDecimal(value, new MathContext(digits, RoundingMode.HALF_EVEN)).stripTrailingZeros())
+                : nonFinite(value);
+    }
+
+    public static BigDecimal multiply(BigDecimal left, BigDecimal right) {
+        BigDecimal product = left.multiply(right);
+        return product.setScale(Math.min(product.scale(), MAX_SCALE), RoundingMode.HALF_UP);
+    }
+
+    public static BigDecimal quotient(BigDecimal dividend, BigDecimal divisor) {
+        if (divisor.signum() == 0) {
+            throw Errors.divisionByZero();
+        }
+        return dividend.divide(divisor, 0, RoundingMode.DOWN);
+    }
+
+    public static BigDecimal remainder(BigDecimal dividend, BigDecimal divisor) {
+        return dividend.subtract(quotient(dividend, divisor).multiply(divisor));
     }
 
     public static SqlException overflow() {

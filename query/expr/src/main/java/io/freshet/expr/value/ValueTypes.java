@@ -38,6 +38,8 @@ final class ValueTypes {
             case MONEY -> new MoneyType(type.currency());
             case INET, CIDR -> new NetworkType(type.kind());
             case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE -> new RangeType(type);
+            case POINT, BOX, POLYGON, CIRCLE -> new ShapeType(type.kind());
+            case JSONPATH -> new JsonPathType();
             case ENUM -> new EnumType((TypeDetail.Enumeration) Check.notNull(type.detail(), "an enum's labels"));
             case OPAQUE -> new StringType(SqlType.TEXT);
             case ARRAY ->

@@ -6,6 +6,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.resolve.CastContext;
@@ -17,6 +18,7 @@ import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
+import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -87,6 +89,10 @@ final class CallBinder {
             // The cast changes nothing, but what it gives is no longer taken for a row.
             return new Expr.Cast(arguments.getFirst(), SqlType.JSON, false);
         }
+        if (name.equals("pg_input_is_valid") && arguments.size() == 2) {
+            requirePlain(call);
+            return isReadable(arguments.getFirst(), arguments.getLast());
+        }
         if (name.equals("coalesce")) {
             arguments.forEach(argument -> scope.level().sets.refuse(argument, "COALESCE"));
             requirePlain(call);
@@ -123,6 +129,19 @@ final class CallBinder {
                 name.equals("grouping") ? aggregates().grouping(arguments) : context.resolver.function(name, arguments);
         requirePlain(call);
         return result;
+    }
+
+    private Expr isReadable(Expr text, Expr typeName) {
+        if (!(typeName instanceof Expr.Literal(Datum.Bytes name, SqlType _))) {
+            throw SqlException.unsupported("pg_input_is_valid() with a type that is not a constant");
+        }
+        SqlType type = expressions
+                .bind(new Expression.Cast(new Expression.Null(), Parser.parseType(name.text())))
+                .type();
+        if (!type.scalar().kind().isComplete() && type.scalar().kind() != TypeKind.ENUM) {
+            throw type.refusal("reading");
+        }
+        return context.resolver.function(Builtins.READABLE, List.of(text, Exprs.nullOf(type)));
     }
 
     private AggregateBinder aggregates() {

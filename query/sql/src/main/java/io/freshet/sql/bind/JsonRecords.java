@@ -59,14 +59,45 @@ final class JsonRecords {
 
     /** A field is read from its text, as a value that is stored is. */
     private static Expr field(Expr object, String name, SqlType type, Resolver resolver) {
-        if (type.isArray()) {
-            throw SqlException.unsupported("an array in a column definition list");
-        }
         Expr text = resolver.operator("->>", object, Exprs.text(name));
-        if (type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSONB) {
-            return resolver.cast(text, type, type.kind().isString() ? CastContext.ASSIGNMENT : CastContext.EXPLICIT);
+        if (!isJson(type.scalar())) {
+            Expr value =
+                    type.isArray() ? texts(resolver.operator("->", object, Exprs.text(name)), text, resolver) : text;
+            return resolver.cast(value, type, type.isCollatable() ? CastContext.ASSIGNMENT : CastContext.EXPLICIT);
+        }
+        if (type.isArray()) {
+            throw SqlException.unsupported("an array of JSON in a column definition list");
         }
         Expr document = resolver.cast(resolver.operator("->", object, Exprs.text(name)), type, CastContext.EXPLICIT);
         return Conditions.choose(Conditions.isNotNull(text), document, Exprs.nullOf(document.type()), document.type());
+    }
+
+    private static boolean isJson(SqlType type) {
+        return type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
+    }
+
+    /** A JSON array's elements, or those of a string that spells an array. */
+    private static Expr texts(Expr field, Expr text, Resolver resolver) {
+        String json = field.type().kind().catalogName();
+        Expr spelled = resolver.cast(text, SqlType.TEXT.array(), CastContext.EXPLICIT);
+        Expr kind = resolver.function(json + "_typeof", List.of(field));
+        Expr nests = resolver.operator(
+                "@?",
+                resolver.cast(field, SqlType.JSONB, CastContext.EXPLICIT),
+                Exprs.unknown("strict $[*] ? (@.type() == \"array\")"));
+        return resolver.caseWhen(
+                List.of(
+                        new Expr.When(
+                                resolver.operator("=", kind, Exprs.text("object")),
+                                Resolver.raise(
+                                        SqlState.INVALID_TEXT_REPRESENTATION, "expected JSON array", spelled.type())),
+                        new Expr.When(resolver.operator("<>", kind, Exprs.text("array")), spelled),
+                        new Expr.When(
+                                nests,
+                                Resolver.raise(
+                                        SqlState.FEATURE_NOT_SUPPORTED,
+                                        "arrays with several dimensions are not supported",
+                                        spelled.type()))),
+                resolver.function("$" + json + "_array_elements_text", List.of(field)));
     }
 }

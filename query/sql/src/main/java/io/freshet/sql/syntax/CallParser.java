@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 final class CallParser {
     private static final List<String> INTERVAL_FIELDS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final List<String> PATH_ARGUMENTS = List.of("target", "path", "vars", "silent");
 
     private final Tokens in;
     private final ExpressionParser expressions;
@@ -53,7 +54,13 @@ final class CallParser {
                     "json_object" -> throw SqlException.unsupported("the SQL/JSON function " + name.name());
             case "normalize" -> special(name, this::normalize);
             case "treat" -> throw SqlException.unsupported("TREAT");
-            case "make_interval" -> special(name, this::intervalFields);
+            case "make_interval" -> special(name, () -> named(name, INTERVAL_FIELDS, new Expression.Numeral("0")));
+            case "jsonb_path_exists",
+                    "jsonb_path_match",
+                    "jsonb_path_query",
+                    "jsonb_path_query_array",
+                    "jsonb_path_query_first" ->
+                special(name, () -> named(name, PATH_ARGUMENTS, new Expression.Text("{}")));
             default -> {
                 refuseSpecialSyntax(name);
                 yield general(name);
@@ -131,17 +138,18 @@ final class CallParser {
         return arguments;
     }
 
-    /** The one function that is usually called with named arguments. */
-    private List<Expression> intervalFields() {
+    /** For the functions that are usually called with named arguments, where those that are passed over have one default. */
+    private List<Expression> named(Name function, List<String> names, Expression absent) {
         List<Expression> arguments = new ArrayList<>();
         Map<Integer, Expression> named = new TreeMap<>();
         for (boolean more = !in.sees(")"); more; more = in.accept(",")) {
             if (in.peek(1).is("=>")) {
-                int place = INTERVAL_FIELDS.indexOf(in.label());
+                int place = names.indexOf(in.label());
                 in.expect("=>");
                 if (place < arguments.size() || named.put(place, expressions.expression()) != null) {
                     throw new SqlException(
-                            SqlState.UNDEFINED_FUNCTION, "function make_interval does not take these named arguments");
+                            SqlState.UNDEFINED_FUNCTION,
+                            "function " + function + " does not take these named arguments");
                 }
             } else if (named.isEmpty()) {
                 arguments.add(expressions.expression());
@@ -150,7 +158,7 @@ final class CallParser {
             }
         }
         named.forEach((place, value) -> {
-            arguments.addAll(Collections.nCopies(place - arguments.size(), new Expression.Numeral("0")));
+            arguments.addAll(Collections.nCopies(place - arguments.size(), absent));
             arguments.add(value);
         });
         return arguments;

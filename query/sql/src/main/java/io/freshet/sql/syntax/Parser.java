@@ -6,6 +6,7 @@ import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
+import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,15 @@ public final class Parser {
             throw SqlException.unsupported("a function whose body is anything but one query");
         }
         return new Stored(query, parser.in.deepest());
+    }
+
+    public static TypeName parseType(String text) {
+        Tokens in = new Parser(text).in;
+        TypeName type = new TypeParser(in).type();
+        if (!in.sees(Kind.END)) {
+            throw in.syntaxError();
+        }
+        return type;
     }
 
     public static int countTokens(String text) {

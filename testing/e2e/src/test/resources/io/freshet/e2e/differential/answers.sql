@@ -211,3 +211,23 @@ SELECT count(a < 2) OVER () FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p,
 SELECT count(*) OVER (PARTITION BY p) FROM (VALUES (true, 1), (false, 2), (true, 3)) t (p, a) GROUP BY ROLLUP (p, p = true) ORDER BY 1
 SELECT a < 2, NOT a >= 2, count(*) OVER () FROM (VALUES (1), (3)) t (a) GROUP BY a, ROLLUP (a < 2) ORDER BY 1, 2
 SELECT (a > 1)::text, grouping(a > 1) FROM (VALUES (1), (2)) t (a) GROUP BY GROUPING SETS (NOT a <= 1, a > 1) ORDER BY a > 1, 1
+
+-- JSON paths, shapes and tests of input
+SELECT jsonb_path_query('{"a": [1, 2.50, "x"]}', '$.a[*] ? (@ >= $least)', vars => '{"least": 2}'), jsonb_path_exists('1', 'strict $.a', silent => true)
+SELECT * FROM jsonb_path_query('{"a": {"x": 1, "y": [2]}}', '$.a.keyvalue().key') WITH ORDINALITY
+SELECT jsonb_path_query('[1, "a"]', '$[*].abs()')
+SELECT '{"a": 1}' @? '$.a', '{"a": 1}'::jsonb @@ '$.a > 1', '$.a[ 1 ]'::jsonpath
+SELECT * FROM jsonb_to_recordset('[{"a": [1, null, "3"], "b": ["x,y", {"k": 1}]}, {"a": "{4}", "b": []}, {"a": null}]') AS t(a int[], b text[])
+SELECT * FROM json_to_record('{"a": [1.50, 1e2], "b": ["long"]}') AS t(a text[], b varchar(4)[])
+SELECT * FROM jsonb_to_record('{"b": ["long"]}') AS t(b varchar(3)[])
+SELECT * FROM jsonb_to_record('{"a": 1}') AS t(a int[])
+SELECT * FROM jsonb_to_record('{"a": {}}') AS t(a int[])
+SELECT point(1, 2) <-> '(4,6)', (point '(1,2)')[1], (box '(0,0),(2,3)')[0], box(point(0, 0), point(2, 2)) @> point(1, 1), circle '<(0,0),1>' && '<(2,0),1>', @@ box '(0,0),(2,3)'
+SELECT DISTINCT point(1, 2)
+SELECT point(1, 2) ORDER BY 1
+SELECT point(1, 2) = point(1, 2)
+SELECT to_jsonb(point(1, 2)), point(polygon '((0,0),(2,0),(1,3))'), ARRAY[box '(0,0),(1,1)', NULL], pg_typeof(point(1, 2))
+SELECT sind(30), cosd(60), tand(45), tand(90), cotd(0), asind(0.5), acosd(-0.5), atand(1), atan2d(-1, -1), sind(-180), cosd(270)
+SELECT t, pg_input_is_valid(t, 'integer'), pg_input_is_valid(t, 'numeric(3, 1)'), pg_input_is_valid(t, 'varchar(3)'), pg_input_is_valid(t, 'date'), pg_input_is_valid(t, 'int[]'), pg_input_is_valid(t, 'jsonb'), pg_input_is_valid(t, 'timestamp with time zone'), pg_input_is_valid(t, 'uuid'), pg_input_is_valid(t, 'jsonpath'), pg_input_is_valid(t, 'point') FROM (VALUES ('12'), ('100.5'), ('n/a'), ('2027-02-30'), ('2027-01-08'), ('{1}'), ('1,2'), ('9999999999'), (''), (NULL)) v(t)
+SELECT pg_input_is_valid('1', 'nosuch')
+SELECT pg_input_is_valid('1', 'int, 1')

@@ -182,3 +182,11 @@ SELECT id, coalesce(a, (SELECT y.id FROM s.t1 y WHERE y.b = x.b ORDER BY abs(y.a
 SELECT id FROM s.t0 x WHERE a > 1 OR abs(b) NOT IN (SELECT a FROM s.t1 WHERE abs(b) < 3) OR EXISTS (SELECT FROM s.t1 y WHERE y.a > abs(x.a))
 SELECT id, a < 2 AND EXISTS (SELECT FROM (SELECT abs(a) AS k FROM s.t1 GROUP BY 1) g FULL JOIN s.t1 y ON g.k = y.b WHERE y.id IS NULL) AS e FROM s.t0
 SELECT b, sum((SELECT count(*) FROM s.t1 y WHERE y.a = abs(x.a))) FILTER (WHERE a > 0) AS n FROM s.t0 x GROUP BY b
+
+-- JSON paths and shapes
+SELECT id, jsonb_path_query(jsonb_build_object('items', jsonb_build_array(a, b, c, d)), '$.items[*] ? (@ > 1 || @ starts with "a")') FROM s.t0
+SELECT a, count(*) FROM s.t0 WHERE jsonb_build_array(b, d) @@ '$[0] < $[1]' OR to_jsonb(e) @? '$.datetime() ? (@ > "2020-01-01".date())' GROUP BY a
+SELECT sum(CASE WHEN pg_input_is_valid(c, 'numeric') THEN c::numeric END), count(*) FILTER (WHERE pg_input_is_valid(d::text, 'int2')) FROM s.t0
+SELECT x.id, y.id AS fence, point(x.a, x.b) <-> point(y.a, y.b) AS distance FROM s.t0 x JOIN s.t1 y ON polygon(box(point(0, 0), point(y.a, y.b))) @> point(x.a, x.b)
+SELECT id, point(a, b) AS place, circle(point(a, b), 2) <-> point(9, 9) AS gap FROM s.t0 ORDER BY point(a, b) <-> point(1, 1), id LIMIT 3
+SELECT a, array_agg(point(b, id) ORDER BY id), count(box(point(a, b))) FROM s.t0 GROUP BY a

@@ -91,7 +91,9 @@ SELECT a.id, b.id FROM $.t a JOIN $.t b ON a.amounts = b.amounts AND a.days -|- 
 SELECT id, pt::text, pt IS NULL, both_ IS NULL, both_ IS NOT NULL, coalesce(kv, kv), pairs[1], cardinality(pairs), concat(words, both_), grid::text, mac::text LIKE '%03' FROM $.t
 SELECT mac, count(pt), count(DISTINCT kv), count(DISTINCT both_::text) FROM $.t GROUP BY mac
 SELECT id, (SELECT count(*) FROM $.hosts h WHERE h.mac = t.mac AND t.pt IS NOT NULL), lag(pt) OVER (ORDER BY id) FROM $.t
-0A000 SELECT id FROM $.t WHERE pt ~= '(1,2)'
+SELECT id, pt <-> point(id, 1), pt[0], pt::box, pt::point, polygon '((0,0),(1,0),(1,2))' @> pt FROM $.t WHERE pt ~= '(1,2)' OR pt <@ circle(point(0, 3), id)
+SELECT id, jsonb_path_exists(doc, (chr(36) || '.name ' || chr(63) || ' (@ like_regex "^[[:upper:]]")')::jsonpath) FROM $.t
+0A000 SELECT id FROM $.t WHERE pt << '(1,2)'
 0A000 SELECT id FROM $.t WHERE mac = '08-00-2B-01-02-03'
 0A000 SELECT id FROM $.t WHERE both_ = both_
 0A000 SELECT both_ FROM $.t GROUP BY both_

@@ -1,6 +1,6 @@
 # For promtool. ALERTS lists what fires, so each case also shows that nothing else does.
 rule_files:
-  - ../../../../../../../../deploy/alerts.yml
+  - ../../../../../../../../../deploy/alerts.yml
 
 tests:
   - name: a gateway that is cut off raises no alarm about the cluster

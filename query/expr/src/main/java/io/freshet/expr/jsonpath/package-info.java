@@ -1,0 +1,5 @@
+/** Runs JSON paths over documents. */
+@NullMarked
+package io.freshet.expr.jsonpath;
+
+import org.jspecify.annotations.NullMarked;
