@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /** Lumen, running for as long as the process lives, with its failures on request. */
 public final class Demo implements AutoCloseable {
@@ -56,7 +55,7 @@ public final class Demo implements AutoCloseable {
     }
 
     /** Plays a scenario to its end, on any thread. Each bulk load is half the last, so that memory stays bounded. */
-    public void play(Scenario scenario, Consumer<String> notes) throws SQLException, IOException {
+    public void play(Scenario scenario, Stage.Notes notes) throws SQLException, IOException {
         int earlierLoads = scenario == Scenario.BULK_LOAD ? bulkLoads.getAndIncrement() : 0;
         scenario.play(new Stage(
                 cluster,
@@ -67,7 +66,7 @@ public final class Demo implements AutoCloseable {
                 lumen.run().supervisor(),
                 Math.scalb(load.scale(), -earlierLoads),
                 Duration.ZERO,
-                notes::accept));
+                notes));
     }
 
     @Override

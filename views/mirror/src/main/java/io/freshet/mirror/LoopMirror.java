@@ -99,6 +99,11 @@ final class LoopMirror implements Mirror {
     }
 
     @Override
+    public boolean missedAShard() {
+        return Check.notNull(inspector, "the inspector").missedAShard();
+    }
+
+    @Override
     public CompletableFuture<?> warmUp() {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         env.execute(() -> WarmUp.start(env, loops, () -> done.complete(true)));

@@ -67,6 +67,9 @@ public interface Mirror {
     /** Every view's status by id, without following any. Shards that don't answer within a second are left out. */
     CompletableFuture<Map<Long, ViewStatus>> statuses();
 
+    /** Whether the last {@link #statuses} left a shard out. */
+    boolean missedAShard();
+
     /** Follows the views that another gateway does, and completes when it has them or has waited long enough. Call it once. */
     CompletableFuture<?> warmUp();
 }

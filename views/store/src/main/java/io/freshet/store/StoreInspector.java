@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 public final class StoreInspector {
     private final Env env;
     private final Map<Integer, LeaderClient<Describe, Description>> shards = new TreeMap<>();
+    private volatile boolean missedAShard;
 
     /** Connects to every shard. */
     public StoreInspector(Env env) {
@@ -32,6 +33,7 @@ public final class StoreInspector {
             client(shard).callIdempotent(new Describe(), timeout, outcome -> {
                 outcomes.add(outcome);
                 if (outcomes.size() == asked.size()) {
+                    missedAShard = !outcomes.stream().allMatch(Outcome.Done.class::isInstance);
                     done.accept(statuses(outcomes));
                 }
             });
@@ -44,6 +46,11 @@ public final class StoreInspector {
                 env.schedule(timeout, left::close);
             }
         }
+    }
+
+    /** Whether the last description left one out. Any thread may ask. */
+    public boolean missedAShard() {
+        return missedAShard;
     }
 
     public void close() {

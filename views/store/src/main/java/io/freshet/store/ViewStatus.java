@@ -21,4 +21,8 @@ public record ViewStatus(
         boolean closed,
         boolean frozen,
         boolean failing,
-        @Nullable RowDigest rows) {}
+        @Nullable RowDigest rows,
+        Size size) {
+    /** What each of its store's voters holds, where equal rows count once. */
+    public record Size(long rows, long bytes) {}
+}

@@ -38,6 +38,7 @@ final class LoadMeter {
     private long[] sliceNanosBefore;
     private final double[] sliceCores;
     private long stateBytes;
+    private long diskBytes;
     private boolean wasLevel;
     private boolean wasSteady;
 
@@ -61,6 +62,7 @@ final class LoadMeter {
     /** Looks into the dataflows, which is possible only between their jobs. */
     void readState() {
         stateBytes = slices.neededBytes();
+        diskBytes = slices.diskBytes();
         operators.read(slices.usage());
     }
 
@@ -104,6 +106,7 @@ final class LoadMeter {
                 Arrays.stream(sliceCores).max().orElseThrow(),
                 perSecond(rows, now - readAt),
                 stateBytes,
+                diskBytes,
                 capacity.rangeBytes(),
                 times.takeMedianNanos() / 1000,
                 hotKeys,

@@ -221,6 +221,11 @@ final class Slices {
     }
 
     /** Not during a job. */
+    long diskBytes() {
+        return slices.stream().mapToLong(slice -> slice.dataflow.diskBytes()).sum();
+    }
+
+    /** Not during a job. */
     Usage usage() {
         return slices.stream()
                 .map(slice -> slice.dataflow.usage())
@@ -255,9 +260,7 @@ final class Slices {
 
     private void checkDisk() {
         if (count > 1 && memory.isDiskCheckDue()) {
-            memory.checkDisk(slices.stream()
-                    .mapToLong(slice -> slice.dataflow.diskBytes())
-                    .sum());
+            memory.checkDisk(diskBytes());
         }
     }
 

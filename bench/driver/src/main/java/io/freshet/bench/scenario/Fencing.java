@@ -12,8 +12,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 
 /**
  * What the stores counted as a zombie woke. A handover has stale deltas too, so a refusal is the zombie's for certain
@@ -39,12 +41,18 @@ public record Fencing(long refusals, long leasesGranted) {
                 Thread::startVirtualThread);
     }
 
-    /** What a watch has found, or why it failed, as it does where the gateways ask for TLS. */
-    static String describe(CompletableFuture<Fencing> watch) {
-        return watch.thenApply(Fencing::toString)
-                .exceptionally(
-                        failure -> "the zombie's refusal is not proved, for want of /metrics: " + failure.getCause())
-                .join();
+    /** Tells what a watch has found, or why it failed, as it does where the gateways ask for TLS. */
+    static void report(CompletableFuture<Fencing> watch, Stage.Notes notes) {
+        try {
+            Fencing found = watch.join();
+            if (found.isProved()) {
+                notes.remark(found.toString());
+            } else {
+                notes.doubt(found.toString());
+            }
+        } catch (CompletionException e) {
+            notes.doubt("the zombie's refusal is not proved, for want of /metrics: " + e.getCause());
+        }
     }
 
     public boolean isProved() {
@@ -61,36 +69,52 @@ public record Fencing(long refusals, long leasesGranted) {
     }
 
     private static Fencing watch(HttpClient http, Endpoint gateway) throws IOException, InterruptedException {
-        long leasesBefore = totals(http, gateway).leasesGranted;
+        Map<String, Long> leasesBefore = leases(scrape(http, gateway));
         Thread.sleep(LEAD.minusSeconds(1));
-        long refusalsBefore = totals(http, gateway).refusals;
+        Map<String, Long> refusalsBefore = refusals(scrape(http, gateway));
         long deadline = Clock.now() + PATIENCE.toNanos();
-        Fencing now;
+        Fencing seen;
         do {
             Thread.sleep(POLL);
-            now = totals(http, gateway);
-        } while (now.refusals == refusalsBefore && Clock.now() < deadline);
-        return new Fencing(now.refusals - refusalsBefore, now.leasesGranted - leasesBefore);
+            List<String> now = scrape(http, gateway);
+            seen = new Fencing(rise(refusalsBefore, refusals(now)), rise(leasesBefore, leases(now)));
+        } while (seen.refusals == 0 && Clock.now() < deadline);
+        return seen;
     }
 
-    private static Fencing totals(HttpClient http, Endpoint gateway) throws IOException, InterruptedException {
+    /** Each node's counter by itself, since one may fall silent, or start again from zero. */
+    static long rise(Map<String, Long> before, Map<String, Long> now) {
+        return now.entrySet().stream()
+                .mapToLong(counter -> {
+                    long earlier = before.getOrDefault(counter.getKey(), 0L);
+                    return counter.getValue() - (counter.getValue() < earlier ? 0 : earlier);
+                })
+                .sum();
+    }
+
+    private static List<String> scrape(HttpClient http, Endpoint gateway) throws IOException, InterruptedException {
         String login = Base64.getEncoder().encodeToString((gateway.user() + ":" + gateway.password()).getBytes(UTF_8));
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create("http://%s:%d/metrics".formatted(gateway.host(), gateway.port() + 1)))
                 .header("Authorization", "Basic " + login)
                 .timeout(PATIENCE)
                 .build();
-        List<String> lines =
-                http.send(request, HttpResponse.BodyHandlers.ofLines()).body().toList();
-        return new Fencing(
-                sum(lines, "freshet_store_refused_deltas_total", "reason=\"stale_token\""),
-                sum(lines, "freshet_store_lease_requests_total", "granted=\"true\""));
+        return http.send(request, HttpResponse.BodyHandlers.ofLines()).body().toList();
     }
 
-    private static long sum(List<String> lines, String metric, String label) {
+    private static Map<String, Long> refusals(List<String> lines) {
+        return counters(lines, "freshet_store_refused_deltas_total", "reason=\"stale_token\"");
+    }
+
+    private static Map<String, Long> leases(List<String> lines) {
+        return counters(lines, "freshet_store_lease_requests_total", "granted=\"true\"");
+    }
+
+    private static Map<String, Long> counters(List<String> lines, String metric, String label) {
         return lines.stream()
                 .filter(line -> line.startsWith(metric) && line.contains(label))
-                .mapToLong(line -> Math.round(Double.parseDouble(line.substring(line.lastIndexOf(' ')))))
-                .sum();
+                .collect(Collectors.toMap(
+                        line -> line.substring(0, line.lastIndexOf(' ')),
+                        line -> Math.round(Double.parseDouble(line.substring(line.lastIndexOf(' '))))));
     }
 }

@@ -36,15 +36,16 @@ final class Scripts {
         stage.waitSeconds(CALM_BEFORE);
         Deque<String> lagging = new ArrayDeque<>();
         try (Closeable _ = () -> endLag(stage, lagging)) {
-            stage.cluster().lagReplay(replicas.getFirst(), LONG_LAG);
+            // An order that fails may still have arrived.
             lagging.add(replicas.getFirst());
+            stage.cluster().lagReplay(replicas.getFirst(), LONG_LAG);
             stage.note("COPY of " + rows + " shipments begins, and " + replicas.getFirst() + " lags 30 s");
             stage.writers().bulkLoad(stage.traffic(), rows);
             stage.note("the COPY is acknowledged");
             stage.waitSeconds(20);
             for (String replica : replicas.subList(1, replicas.size())) {
-                stage.cluster().lagReplay(replica, LONG_LAG);
                 lagging.add(replica);
+                stage.cluster().lagReplay(replica, LONG_LAG);
             }
             stage.note("every replica of shipments lags 30 s");
             stage.waitSeconds(35);
@@ -75,7 +76,7 @@ final class Scripts {
         if (!lagging.isEmpty()) {
             String replica = lagging.remove();
             try (Closeable _ = () -> endLag(stage, lagging)) {
-                stage.cluster().lagReplay(replica, stage.replayLag());
+                Undo.persist(() -> stage.cluster().lagReplay(replica, stage.replayLag()));
             }
         }
     }
@@ -100,7 +101,7 @@ final class Scripts {
         stage.waitSeconds(1 + lead);
         stage.note(worker + " wakes");
         stage.waitSeconds(CALM_AFTER);
-        stage.timeline().remark(Fencing.describe(fencing));
+        Fencing.report(fencing, stage.timeline());
     }
 
     static void partition(Stage stage) throws IOException {
@@ -108,7 +109,7 @@ final class Scripts {
                 new ArrayList<>(stage.nodes(node -> Source.CARRIERS.sqlName().equals(node.source())));
         cutOff.add(stage.cluster().gateways().sequencedKeySet().getLast());
         stage.waitSeconds(CALM_BEFORE);
-        try (Closeable _ = stage.cluster()::heal) {
+        try (Closeable _ = () -> Undo.persist(stage.cluster()::heal)) {
             stage.cluster().isolate(cutOff);
             stage.note("carriers is cut off, with " + cutOff.getLast());
             stage.waitSeconds(20);

@@ -33,6 +33,11 @@ public record Stage(
         default void remark(String seen) {
             note(seen);
         }
+
+        /** Says that the scenario has not shown what it was meant to. */
+        default void doubt(String why) {
+            remark(why);
+        }
     }
 
     /** Only for the scenarios that {@link Scenario#needsLumen}. */

@@ -31,7 +31,7 @@ public record Point(double x, double y) {
     }
 
     public boolean isSame(Point other) {
-        return Double.isNaN(x) || Double.isNaN(y) || Double.isNaN(other.x) || Double.isNaN(other.y)
+        return (Double.isNaN(x) || Double.isNaN(y) || Double.isNaN(other.x) || Double.isNaN(other.y))
                 ? new Point(x + 0.0, y + 0.0).equals(new Point(other.x + 0.0, other.y + 0.0))
                 : Roughly.equal(x, other.x) && Roughly.equal(y, other.y);
     }

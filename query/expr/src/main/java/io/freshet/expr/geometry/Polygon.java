@@ -108,7 +108,7 @@ public record Polygon(List<Point> corners) {
             if (starts && ends) {
                 return true;
             }
-            Point crossing = starts || ends ? null : segment.crossing(edge);
+            Point crossing = (starts || ends) ? null : segment.crossing(edge);
             List<Segment> pieces = List.of();
             if (starts || ends) {
                 pieces = beyond(edge, starts ? segment : new Segment(segment.to(), segment.from()));

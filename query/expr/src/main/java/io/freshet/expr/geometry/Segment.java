@@ -41,7 +41,7 @@ record Segment(Point from, Point to) {
     @Nullable
     Point crossing(Segment other) {
         Point point = crossing(other.line());
-        return point != null && other.contains(point) ? point : null;
+        return (point != null && other.contains(point)) ? point : null;
     }
 
     double distance(Point point) {

@@ -72,7 +72,7 @@ final class ShapeParser {
 
     private boolean seesTwoBrackets() {
         int start = at;
-        boolean two = accept('(') && accept('(');
+        boolean two = accept('(') && text.startsWith("(", skipSpace());
         at = start;
         return two;
     }

@@ -2,6 +2,7 @@ package io.freshet.cli.demo;
 
 import io.freshet.bench.Demo;
 import io.freshet.bench.scenario.Scenario;
+import io.freshet.bench.scenario.Stage;
 import io.freshet.gateway.console.Exhibit;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -64,7 +65,21 @@ final class Drill {
 
     private void play(Demo demo, PrintWriter out) {
         try {
-            demo.play(scenario, note -> tell(note, out));
+            demo.play(scenario, new Stage.Notes() {
+                @Override
+                public void note(String event) {
+                    tell(event, out);
+                }
+
+                @Override
+                public void doubt(String why) {
+                    failed = true;
+                    tell(why, out);
+                }
+            });
+            if (demo.phantoms() > 0) {
+                failed = true;
+            }
             tell("over, with " + demo.phantoms() + " phantom rows", out);
         } catch (SQLException | IOException | RuntimeException e) {
             failed = true;

@@ -34,6 +34,10 @@ public record ConsoleState(
             boolean failing,
             @Nullable Double cores,
             @Nullable Long stateBytes,
+            @Nullable Long diskBytes,
+            @Nullable Long storedRows,
+            @Nullable Long storedBytes,
+            boolean silentStore,
             @Nullable Integer fillPercent,
             @Nullable String replacement) {
 
@@ -46,6 +50,10 @@ public record ConsoleState(
                     state.failing(),
                     state.cpuCores(),
                     state.stateBytes(),
+                    state.diskBytes(),
+                    state.storedRows(),
+                    state.storedBytes(),
+                    state.hasSilentStore(),
                     state.fillPercent(),
                     state.replacement());
         }

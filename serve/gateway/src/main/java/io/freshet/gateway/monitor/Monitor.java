@@ -27,6 +27,9 @@ public final class Monitor {
     /** How long before a sample the controller is asked, so that the sample has its answers. */
     private static final Duration LEAD = Duration.ofMillis(100);
 
+    /** A sample may wait a second for the stores, and then serves for a period. One that is older was taken before a pause. */
+    private static final Duration MAX_AGE = Duration.ofMillis(2500);
+
     private final Cluster cluster;
     private final Env env;
     private final RollReader roll;
@@ -63,16 +66,23 @@ public final class Monitor {
     public CompletableFuture<Overview> overview(Job job, User user) {
         Sample known = latest;
         CompletableFuture<Sample> sample = (known != null
+                                && isRecent(known)
                                 && known.catalogVersion() == cluster.catalog().version()
                         ? CompletableFuture.completedFuture(known)
-                        : job.await(next.copy()))
+                        : job.await(next.thenCompose(
+                                taken -> isRecent(taken) ? CompletableFuture.completedFuture(taken) : next)))
                 .thenCompose(taken -> taken.catalogVersion()
                                         == cluster.catalog().version()
-                                && taken.views().stream().allMatch(view -> view.lagMillis() != null)
+                                && taken.views().stream()
+                                        .allMatch(view -> view.lagMillis() != null || view.hasSilentStore())
                         ? CompletableFuture.completedFuture(taken)
                         : ViewState.fetch(cluster, job, cluster.catalog().views())
                                 .thenApply(taken::withViews));
         return sample.thenCompose(taken -> job.offload(() -> Overview.of(taken, cluster.catalog(), user)));
+    }
+
+    private boolean isRecent(Sample sample) {
+        return env.nanoTime() - sample.begunNanos() < MAX_AGE.toNanos();
     }
 
     private void refreshLoad() {
@@ -84,11 +94,12 @@ public final class Monitor {
 
     private void sample() {
         Catalog catalog = cluster.catalog();
+        long begun = env.nanoTime();
         CompletableFuture<Sample> promised = next;
         next = new CompletableFuture<>();
         Futures.forward(
                 ViewState.fetch(cluster, new Job(env), catalog.views()).thenApply(views -> {
-                    Sample sample = assemble(catalog, views);
+                    Sample sample = assemble(begun, catalog, views);
                     latest = sample;
                     diary.note(sample);
                     return sample;
@@ -96,7 +107,7 @@ public final class Monitor {
                 promised);
     }
 
-    private Sample assemble(Catalog catalog, List<ViewState> views) {
+    private Sample assemble(long begunNanos, Catalog catalog, List<ViewState> views) {
         long now = env.nanoTime();
         List<RunLoad> runs = load;
         Map<String, Heard> heard = roll.heard();
@@ -110,6 +121,7 @@ public final class Monitor {
                         .orElseGet(() -> SourceState.of(name, nodes, heard, heads)))
                 .toList();
         return new Sample(
+                begunNanos,
                 catalog.version(),
                 cluster.controller().isConnected(),
                 views,

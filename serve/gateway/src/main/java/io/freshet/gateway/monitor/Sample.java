@@ -6,6 +6,7 @@ import java.util.List;
 
 /** The whole cluster at one time, and its views' lags until then. */
 record Sample(
+        long begunNanos,
         long catalogVersion,
         boolean controllerReachable,
         List<ViewState> views,
@@ -15,6 +16,7 @@ record Sample(
         List<HotKey> hotKeys,
         List<LagHistory.Second> history) {
     Sample withViews(List<ViewState> later) {
-        return new Sample(catalogVersion, controllerReachable, later, sources, nodes, leases, hotKeys, history);
+        return new Sample(
+                begunNanos, catalogVersion, controllerReachable, later, sources, nodes, leases, hotKeys, history);
     }
 }

@@ -43,6 +43,9 @@ final class FreshetSchema {
                                 "time_zone",
                                 TEXT,
                                 state -> Objects.requireNonNullElse(state.view().timeZone(), "UTC"))
+                        .column("stored_rows", INT8, ViewState::storedRows)
+                        .column("stored_bytes", INT8, ViewState::storedBytes)
+                        .column("disk_bytes", INT8, ViewState::diskBytes)
                         .build(),
                 SystemRelation.fetched("freshet.definitions", FreshetSchema::definitions)
                         .column("position", SqlType.INT4, Map.Entry::getKey)

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param holder the run that its store has leased it to
  * @param settled whether it and its standby are built, and are not being moved
  * @param cpuCores its share of its group's processor time; null until it has workers, and then so is its share of the state
+ * @param diskBytes its share of the state that workers have in files
+ * @param storedRows its different rows, and then their size on each of its store's voters; null if its store doesn't say
  * @param fillPercent how far the first fill of the view, or of its replacement, has come; null if there is none
  * @param replacement where a new definition of it stands; null if there is none
  */
@@ -38,9 +40,13 @@ public record ViewState(
         boolean settled,
         @Nullable Double cpuCores,
         @Nullable Long stateBytes,
+        @Nullable Long diskBytes,
+        @Nullable Long storedRows,
+        @Nullable Long storedBytes,
         @Nullable Integer fillPercent,
         @Nullable String replacement) {
 
+    private static final String SILENT_STORE = "its view store, which doesn't answer";
     private static final String FAILING = "a row to be mended: its query fails, and reads get the error";
 
     /** Asks the view stores, which takes a second at most. */
@@ -49,6 +55,10 @@ public record ViewState(
                 .thenApply(statuses -> views.stream()
                         .map(view -> of(cluster, view, statuses.get(view.id())))
                         .toList());
+    }
+
+    public boolean hasSilentStore() {
+        return SILENT_STORE.equals(waitingFor);
     }
 
     public ViewState seenBy(User user, Catalog catalog) {
@@ -63,6 +73,9 @@ public record ViewState(
                 settled,
                 cpuCores,
                 stateBytes,
+                diskBytes,
+                storedRows,
+                storedBytes,
                 fillPercent,
                 replacement == null ? null : user.sees(catalog, replacement));
     }
@@ -74,7 +87,8 @@ public record ViewState(
         }
         ViewLoad load = cluster.controller().lastLoad(view.id());
         Optional<ViewDef> draft = cluster.catalog().replacements().draftOf(view);
-        String stall = cluster.waitingFor(view, published);
+        String stall =
+                status == null && cluster.mirror().missedAShard() ? SILENT_STORE : cluster.waitingFor(view, published);
         boolean failing = published != null && status != null && status.failing();
         return new ViewState(
                 view,
@@ -89,6 +103,9 @@ public record ViewState(
                 published != null && cluster.controller().isSettled(view.id()),
                 load == null ? null : load.cores(),
                 load == null ? null : load.stateBytes(),
+                load == null ? null : load.diskBytes(),
+                status == null ? null : status.size().rows(),
+                status == null ? null : status.size().bytes(),
                 draft.or(() -> Optional.of(view).filter(_ -> status != null && status.published() == null))
                         .map(filling -> fillPercent(cluster, filling))
                         .orElse(null),

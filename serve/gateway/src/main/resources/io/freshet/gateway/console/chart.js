@@ -16,6 +16,7 @@ const GAP_MS = 3000;
 
 const chart = byId("chart");
 let history = [];
+let latest;
 let pointerX;
 
 chart.addEventListener("pointermove", (event) => point(event.clientX - chart.getBoundingClientRect().left));
@@ -23,11 +24,12 @@ chart.addEventListener("pointerleave", () => point(undefined));
 
 function point(x) {
   pointerX = x;
-  showFreshness(history);
+  showFreshness(history, latest);
 }
 
-export function showFreshness(seconds) {
+export function showFreshness(seconds, present) {
   history = seconds;
+  latest = present;
   const scale = scales();
   const sets = sourceSets();
   const bottom = PLOT_HEIGHT + 8 + sets.length * STRIP_HEIGHT;
@@ -42,7 +44,7 @@ export function showFreshness(seconds) {
     sets.map((set, place) => strip(scale, set, PLOT_HEIGHT + 8 + place * STRIP_HEIGHT)),
     pointed && svg("path", { class: "cursor", d: `M${scale.x(pointed.at_ms)} 0V${bottom}` }),
   );
-  const read = pointed ?? history.at(-1);
+  const read = pointed ?? latest;
   show(
     byId("legend"),
     el("span", { class: "present" }, pointed ? `${Math.round((scale.now - pointed.at_ms) / 1000)} s ago` : "now"),

@@ -10,13 +10,11 @@ const MAX_READERS = 12;
 
 let state = { views: [], sources: [] };
 let asking = false;
+let revealed = null;
 
 export const pickedView = () => new URLSearchParams(location.hash.slice(1)).get("view");
 
-addEventListener("hashchange", async () => {
-  await refresh();
-  byId("detail").scrollIntoView({ block: "nearest" });
-});
+addEventListener("hashchange", refresh);
 
 export async function showDetail(latest) {
   state = latest;
@@ -30,6 +28,7 @@ export async function showDetail(latest) {
 async function refresh() {
   const name = pickedView();
   if (name === null) {
+    revealed = null;
     showNothing(
       state.views.length > 0
         ? "Pick a view to see what it waits for, its inputs, its SQL and its rows."
@@ -47,6 +46,10 @@ async function refresh() {
     // A silent gateway is reported at the top of the page.
     if (failure instanceof Refusal && name === pickedView()) showNothing(failure.message);
   }
+  if (name === pickedView() && name !== revealed) {
+    revealed = name;
+    byId("detail").scrollIntoView({ block: "nearest" });
+  }
 }
 
 function showNothing(why) {
@@ -62,9 +65,15 @@ function showFacts({ view, frontier, workers, readers, graph, sql }) {
     el(
       "dl",
       {},
-      fact("Frontier", el("span", { class: "mono" }, frontier ?? "none yet")),
+      fact("Frontier", el("span", { class: "mono" }, frontier ?? (view.silent_store ? "unknown" : "none yet"))),
       fact("Computed by", workers.join(", ") || "no worker yet"),
-      view.cores !== undefined && fact("Cost", `${cpu(view.cores)} of a core, and ${bytes(view.state_bytes)} of state`),
+      view.stored_rows !== undefined &&
+        fact("Stored", `${counted(view.stored_rows, "different row")}, ${bytes(view.stored_bytes)} on each store`),
+      view.cores !== undefined &&
+        fact(
+          "Cost",
+          `${cpu(view.cores)} of a core, ${bytes(view.state_bytes)} of state in memory and ${bytes(view.disk_bytes)} in files`,
+        ),
       view.fill_percent !== undefined &&
         fact("Filled", [el("progress", { max: 100, value: view.fill_percent }), ` ${view.fill_percent}%`]),
       view.replacement && fact("New definition", view.replacement),
@@ -81,7 +90,9 @@ function showFacts({ view, frontier, workers, readers, graph, sql }) {
 
 const fact = (term, content) => [el("dt", {}, term), el("dd", {}, content)];
 
-function standing({ waiting_for, lag_ms, failing }) {
+function standing({ waiting_for, lag_ms, failing, silent_store }) {
+  if (silent_store)
+    return el("p", { class: "notice bad" }, "Its store doesn't answer, so nobody can say where it stands.");
   if (failing) return el("p", { class: "notice bad" }, "Its query fails. It recovers when the row is mended.");
   if (!waiting_for) return el("p", { class: "notice good present" }, "It is keeping up, and waits for nothing.");
   const filling = lag_ms === undefined;

@@ -37,6 +37,8 @@ export function lagTone(ms) {
 
 export const lagPill = (ms) => el("span", { class: `pill ${lagTone(ms)}` }, duration(ms));
 
+export const isFilling = (view) => view.lag_ms === undefined && !view.silent_store;
+
 /** A view's lag, unless its query fails: then nobody can read it, however recent its frontier. */
 export const viewPill = (view) => (view.failing ? el("span", { class: "pill bad" }, "fails") : lagPill(view.lag_ms));
 

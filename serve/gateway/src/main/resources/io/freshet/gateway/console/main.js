@@ -46,9 +46,11 @@ poll(1000, async () => {
   gateway = state.gateway;
   history = history.filter((second) => second.at_ms > history.at(-1).at_ms - HISTORY_MS);
 
-  showSummary(state, history.at(-1));
+  // A second in which no view had a lag is not in the history.
+  const present = state.views.some((view) => view.lag_ms !== undefined) ? history.at(-1) : undefined;
+  showSummary(state, present);
   showExhibit(state);
-  showFreshness(history);
+  showFreshness(history, present);
   showSources(state);
   showViews(state);
   showDetail(state);

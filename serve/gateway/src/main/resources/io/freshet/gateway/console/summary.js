@@ -2,15 +2,14 @@
 
 import { Refusal } from "./api.js";
 import { byId, el, show } from "./dom.js";
-import { count, counted, duration, lagTone, viewLink } from "./format.js";
+import { count, counted, duration, isFilling, lagTone, viewLink } from "./format.js";
 
 const MAX_REASONS = 4;
 
-export function showSummary(state, latest) {
+export function showSummary(state, lags) {
   const waiting = state.views.filter((view) => view.waiting_for);
   const up = state.nodes.filter((node) => node.usage);
   const cores = up.reduce((sum, node) => sum + node.usage.cores, 0);
-  const lags = state.views.some((view) => view.lag_ms !== undefined) ? latest : undefined;
   document.body.classList.remove("out-of-date");
   showVerdict(...verdict(state, waiting, state.nodes.length - up.length));
   show(byId("session"), `${state.user} on ${state.gateway}`);
@@ -36,6 +35,8 @@ export function showLostContact(failure, ageMs) {
 
 function verdict(state, waiting, silent) {
   if (!state.controller_reachable) return ["bad", "This gateway can't reach the controller"];
+  const unheard = waiting.filter((view) => view.silent_store).length;
+  if (unheard > 0) return ["bad", `The stores of ${counted(unheard, "view")} don't answer`];
   const failing = waiting.filter((view) => view.failing);
   if (failing.length > 0 && failing.length === waiting.length) {
     return ["bad", `${counted(failing.length, "view")} failing`];
@@ -66,7 +67,7 @@ function showReasons(waiting) {
       .map((views) =>
         el(
           "li",
-          { class: `notice ${views[0].lag_ms === undefined ? "late" : "bad"}` },
+          { class: `notice ${isFilling(views[0]) ? "late" : "bad"}` },
           viewLink(views[0].name),
           views.length > 1 ? ` and ${counted(views.length - 1, "other")} wait for ` : " waits for ",
           el("strong", {}, views[0].waiting_for),

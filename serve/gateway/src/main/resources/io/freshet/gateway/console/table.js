@@ -21,7 +21,7 @@ export class Table {
 
   /**
    * The options are `empty` (the text for no rows, or what gives it), `sortBy` (a column's place), `rowClass` and
-   * `nameOf`. Rows that have names keep their places under the pointer, so that a click hits the one that was meant.
+   * `nameOf`. Rows that have names keep their places under the pointer or the focus, so that a click or Enter opens the one that was meant.
    */
   constructor(scroller, columns, options) {
     this.#scroller = scroller;
@@ -43,7 +43,7 @@ export class Table {
 
   setRows(rows) {
     const { nameOf } = this.#options;
-    if (nameOf && this.#rows.length > 0 && this.#scroller.matches(":hover")) {
+    if (nameOf && this.#rows.length > 0 && this.#scroller.matches(":hover, :has(tbody :focus)")) {
       const places = new Map(this.#rows.map((row, place) => [nameOf(row), place]));
       const placeOf = (row) => places.get(nameOf(row)) ?? places.size;
       this.#rows = rows.toSorted((a, b) => placeOf(a) - placeOf(b));
@@ -78,6 +78,8 @@ export class Table {
     });
     const width = widths.reduce((sum, each) => sum + (each ?? USUAL_WIDTH), 0);
     const { empty } = this.#options;
+    const focused = this.#scroller.querySelector("a:focus");
+    const target = focused?.href;
     show(
       this.#scroller,
       el(
@@ -102,6 +104,11 @@ export class Table {
       ),
       this.#rows.length === 0 && el("p", { class: "empty" }, typeof empty === "function" ? empty() : empty),
     );
+    // Lines are reused for other rows, so the focus has to follow its own.
+    if (focused && focused.href !== target) {
+      focused.blur();
+      [...this.#scroller.querySelectorAll("a")].find((link) => link.href === target)?.focus({ preventScroll: true });
+    }
   }
 
   #sortBy(place) {

@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The console in a real browser, where it would be easy to show what isn't so. */
 class ConsoleTruthTest {
@@ -89,7 +91,33 @@ class ConsoleTruthTest {
     }
 
     @Test
-    void viewsKeepTheirPlacesUnderThePointer() {
+    void theViewWithTheMostRowsInItsStoreIsTheBiggest() {
+        try (Page page = browser.open(site.consoleUrl())) {
+            page.fill("#view-search", "truth_");
+            page.click("#views th:has-text('Size') button");
+            assertThat(page.locator("#views .line").first()).containsText(Pattern.compile("truth_many.*60,000"));
+        }
+        assertThat(TestCluster.shared()
+                        .psql(
+                                "SELECT stored_rows, stored_bytes > 2 * stored_rows, disk_bytes FROM freshet.views WHERE name = 'truth_many'")
+                        .succeeded())
+                .contains("60000|t|0");
+    }
+
+    @Test
+    void aLinkedViewIsBroughtIntoSight() {
+        try (Page page = browser.open(site.consoleUrl())) {
+            page.setViewportSize(800, 400);
+            page.navigate(site.consoleUrl() + "#view=truth_huge");
+            page.evaluate("() => { history.scrollRestoration = 'manual'; }");
+            page.reload();
+            assertThat(page.locator("#detail-facts h2")).isInViewport();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void viewsKeepTheirPlacesUnderThePointerOrTheFocus(boolean pointer) {
         try (Page page = browser.open(site.consoleUrl())) {
             // Each answer has the views' lags in the opposite order to the last.
             int[] answers = {0};
@@ -106,7 +134,12 @@ class ConsoleTruthTest {
             page.fill("#view-search", "truth_");
             assertThat(page.locator("#views a")).hasCount(2);
             page.click("#views th:has-text('Lag') button");
-            page.hover("#views .line");
+            if (pointer) {
+                page.hover("#views .line");
+            } else {
+                page.mouse().move(0, 0);
+                page.focus("#views a");
+            }
             List<String> order = page.locator("#views a").allTextContents();
             for (int until = answers[0] + 3; answers[0] < until; page.waitForTimeout(200)) {
                 assertThat(page.locator("#views a").allTextContents()).isEqualTo(order);

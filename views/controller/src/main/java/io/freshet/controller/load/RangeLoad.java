@@ -9,6 +9,7 @@ import java.util.List;
  * @param dataflowCores the part of that which its slices took, without reading or publishing
  * @param busiestSliceCores the most that one of them took
  * @param rowsPerSecond the rows that it read from replicas, where an update counts as two
+ * @param diskBytes the state that it has in files, beside that in memory
  * @param stateLimitBytes the state at which it would be stopped
  * @param stepMicros the median time of a step, once every range had its input
  * @param isSteady whether it was filled and had caught up for all of that time
@@ -21,6 +22,7 @@ public record RangeLoad(
         double busiestSliceCores,
         long rowsPerSecond,
         long stateBytes,
+        long diskBytes,
         long stateLimitBytes,
         long stepMicros,
         List<HotKey> hotKeys,
@@ -30,5 +32,5 @@ public record RangeLoad(
         List<Long> half) {
     /** That of a range which has yet to report. */
     public static final RangeLoad UNKNOWN =
-            new RangeLoad(0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of());
+            new RangeLoad(0, 0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of());
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record ViewLoad(
         double cores,
         long stateBytes,
+        long diskBytes,
         RunLoad run,
         @Nullable Integer fillPercent) {
     /** By view, from the run that holds its lease or else is furthest along. An evicted view is in its newest group. */
@@ -39,13 +40,20 @@ public record ViewLoad(
             for (int place = 0; place < run.views().size(); place++) {
                 double ownCores = 0;
                 double ownBytes = 0;
+                double onDisk = 0;
                 for (RangeLoad range : reporting) {
                     ownCores += range.cores() * range.shares().workOf(place) * cores;
                     ownBytes += range.stateBytes() * range.shares().stateOf(place) * bytes;
+                    onDisk += range.diskBytes() * range.shares().stateOf(place) * bytes;
                 }
                 loads.put(
                         run.views().get(place),
-                        new ViewLoad(ownCores, Math.round(ownBytes), run, run.ready() ? null : run.fillPercent()));
+                        new ViewLoad(
+                                ownCores,
+                                Math.round(ownBytes),
+                                Math.round(onDisk),
+                                run,
+                                run.ready() ? null : run.fillPercent()));
             }
         }
         return loads;

@@ -170,6 +170,7 @@ final class FakeCluster {
                 used / run.slices(),
                 ROWS_A_SECOND,
                 0,
+                0,
                 Long.MAX_VALUE,
                 0,
                 hotKeys,

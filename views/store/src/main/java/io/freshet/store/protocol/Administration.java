@@ -13,7 +13,7 @@ public final class Administration {
     public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 6, Order.class, Notice.class);
 
     public static final Protocol<Describe, Description> DESCRIBE =
-            Protocol.of("store.describe", 1, Describe.class, Description.class);
+            Protocol.of("store.describe", 2, Describe.class, Description.class);
 
     private Administration() {}
 

@@ -36,6 +36,11 @@ public final class RowBag implements MapOwner {
         this.negatives = negatives;
     }
 
+    /** How many different rows there are. */
+    public long size() {
+        return map.size();
+    }
+
     /** About the length of all the different rows together. */
     public long byteSize() {
         return rows.byteSize();

@@ -251,8 +251,7 @@ public final class Leadership implements ShardListener {
                 shard.directory().isClosed(view.id()),
                 shard.directory().isFrozen(view.id()),
                 view.digest().errors() > 0,
-                published != null && shard.directory().hasOnlyRowsAt(view, published.frontier())
-                        ? view.digest()
-                        : null);
+                published != null && shard.directory().hasOnlyRowsAt(view, published.frontier()) ? view.digest() : null,
+                view.size());
     }
 }

@@ -4,6 +4,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.store.ViewRef;
+import io.freshet.store.ViewStatus;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
 import io.freshet.store.rows.RowDigest;
@@ -76,6 +77,10 @@ public final class StoredView {
 
     public long byteSize() {
         return contents.byteSize();
+    }
+
+    public ViewStatus.Size size() {
+        return new ViewStatus.Size(contents.size(), byteSize());
     }
 
     public RowDigest digest() {
