@@ -4,8 +4,6 @@ import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
-import io.freshet.dataflow.StageMessage.Parcel;
-import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Band;
 import io.freshet.dataflow.graph.Graph;
@@ -19,6 +17,7 @@ import io.freshet.dataflow.operator.ConstantOperator;
 import io.freshet.dataflow.operator.ExchangeOperator;
 import io.freshet.dataflow.operator.ExpandOperator;
 import io.freshet.dataflow.operator.FilterOperator;
+import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.IndexOperator;
 import io.freshet.dataflow.operator.JoinOperator;
 import io.freshet.dataflow.operator.LookupOperator;
@@ -41,16 +40,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** One range's operators, wired as a program says and sorted into stages. */
 final class Circuit {
-    /**
-     * @param operators those whose input is whole in this stage, inputs first
-     * @param senders the exchanges that they feed
-     */
-    record Stage(List<Operator> operators, List<ExchangeOperator> senders, Outbox outbox) {}
+    /** @param operators those whose input is whole in this stage, inputs first */
+    record Stage(List<HoldingOperator> operators, Outbox outbox) {}
 
     /** The hash of the empty key. Its range holds whatever must be in a single range. */
     private static final long NO_KEY = Hashing.hash(new byte[0]);
@@ -71,7 +66,7 @@ final class Circuit {
         this.here = here;
         this.workspace = workspace;
         this.clock = new ClockOperator(workspace.store());
-        this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new ArrayList<>(), new Outbox(here.count())))
+        this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new Outbox(here.count())))
                 .limit(program.stages())
                 .toList();
         for (Program.Step step : program.steps()) {
@@ -84,7 +79,9 @@ final class Circuit {
             evictions.add(operator);
             parts.add(new Part(operator, own));
             operators.put(step.node(), operator);
-            stages.get(step.stage()).operators.add(operator);
+            if (operator instanceof HoldingOperator holding) {
+                stages.get(step.stage()).operators.add(holding);
+            }
             connect(step.node(), operator);
         }
     }
@@ -117,24 +114,14 @@ final class Circuit {
         });
     }
 
-    /** Gives each exchange its small parcels as one batch, since a chunk costs much the same however few its rows. */
-    void deliver(List<Parcel> parcels) {
-        Map<Integer, List<RowBatch>> byExchange = new TreeMap<>();
-        parcels.forEach(parcel -> byExchange
-                .computeIfAbsent(parcel.exchange(), _ -> new ArrayList<>())
-                .add(parcel.rows()));
-        byExchange.forEach((exchange, batches) -> {
+    Inbox open(List<byte[]> messages) {
+        return new Inbox(messages, exchanges.size());
+    }
+
+    void deliver(Inbox inbox) {
+        inbox.deliver((exchange, data, starts, diffs, size) -> {
             workspace.checkpoint().run();
-            RowBatch.Builder arrived = RowBatch.builder();
-            for (RowBatch batch : batches) {
-                if (batch.size() < Chunk.ROWS / 4) {
-                    arrived.addAll(batch);
-                } else {
-                    exchanges.get(exchange).receive(arrived.build());
-                    exchanges.get(exchange).receive(batch);
-                }
-            }
-            exchanges.get(exchange).receive(arrived.build());
+            exchanges.get(exchange).receive(data, starts, diffs, size);
         });
     }
 
@@ -162,6 +149,7 @@ final class Circuit {
             Graph.reachable(List.of(node.inputs().getLast())).stream()
                     .map(this::operatorOf)
                     .filter(ConsolidateOperator.class::isInstance)
+                    .map(HoldingOperator.class::cast)
                     .forEach(((FixpointOperator) operator)::flushEachRound);
         }
     }
@@ -211,12 +199,11 @@ final class Circuit {
     }
 
     private Operator exchange(Program.Step step, Op.Exchange by, boolean broadcast, Columns columns) {
-        Stage sending = stages.get(step.stage() - 1);
+        Outbox outbox = stages.get(step.stage() - 1).outbox;
         int number = exchanges.size();
         ExchangeOperator exchange = new ExchangeOperator(
-                by, broadcast, columns, here, (range, rows) -> sending.outbox.add(range, new Parcel(number, rows)));
+                by, broadcast, columns, here, (range, diff, row, offset, length) -> outbox.add(number, range, diff, row, offset, length));
         exchanges.add(exchange);
-        sending.senders.add(exchange);
         return exchange;
     }
 

@@ -5,11 +5,9 @@ import io.freshet.core.KeyRange;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
-import io.freshet.dataflow.StageMessage.Parcel;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.UpdateCollapser;
 import io.freshet.dataflow.graph.Node;
-import io.freshet.dataflow.operator.ExchangeOperator;
 import io.freshet.dataflow.operator.Results;
 import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.operator.Workspace;
@@ -17,6 +15,7 @@ import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.state.Tape;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -31,6 +30,7 @@ final class RunningRange implements RangeDataflow {
     private final StateStore store;
     private final Results results;
     private final Circuit circuit;
+    private final Outbox[] outboxes;
     private final Timesheet timesheet;
     private final Evictions evictions;
 
@@ -55,6 +55,7 @@ final class RunningRange implements RangeDataflow {
         this.evictions = new Evictions(
                 new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows(), timesheet);
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
+        this.outboxes = circuit.stages().stream().map(Circuit.Stage::outbox).toArray(Outbox[]::new);
         store.keep(evictions::transfer);
     }
 
@@ -106,14 +107,10 @@ final class RunningRange implements RangeDataflow {
     @Override
     public List<byte[]> nextStage(List<byte[]> received) {
         Check.that(nextStage > 0, "no pass is running");
-        List<Parcel> parcels = new ArrayList<>();
-        for (byte[] bytes : received) {
-            StageMessage message = StageMessage.decode(bytes);
-            unfinished |= message.unfinished();
-            parcels.addAll(message.parcels());
-            evictions.evict(message.evicted());
-        }
-        watched(() -> circuit.deliver(parcels));
+        Inbox inbox = circuit.open(received);
+        unfinished |= inbox.isUnfinished();
+        evictions.evict(inbox.evicted());
+        watched(() -> circuit.deliver(inbox));
         return finishStage();
     }
 
@@ -158,8 +155,8 @@ final class RunningRange implements RangeDataflow {
     @Override
     public long stateBytes() {
         long bytes = store.bytes();
-        for (Circuit.Stage stage : circuit.stages()) {
-            bytes += stage.outbox().bytes();
+        for (Outbox outbox : outboxes) {
+            bytes += outbox.bytes();
         }
         return bytes;
     }
@@ -237,15 +234,13 @@ final class RunningRange implements RangeDataflow {
             }
             return List.of();
         }
-        stage.senders().forEach(ExchangeOperator::dispatch);
-        List<List<Parcel>> messages = stage.outbox().take();
+        byte[][] messages = stage.outbox().take();
         unfinished |= stage.outbox().bytes() > 0;
         // The news goes with the rows, so that no operator is flushed on what a stopped one left half sent.
         BitSet news = evictions.evicted().cardinality() > announced ? evictions.evicted() : new BitSet();
         announced = evictions.evicted().cardinality();
-        return messages.stream()
-                .map(parcels -> new StageMessage(unfinished && !isFree, parcels, news).encode())
-                .toList();
+        Inbox.addNews(messages, unfinished && !isFree, news);
+        return Arrays.asList(messages);
     }
 
     /** A costly function makes no chunks meanwhile, so it is watched from within. A one-off query's caller does that itself. */

@@ -11,7 +11,7 @@ import io.freshet.dataflow.state.Tally;
  * Passes on a step's changes with equal rows summed. Between stacked views it keeps the work from doubling at each
  * level that reads its input twice, and the call stack from growing with the depth.
  */
-public final class ConsolidateOperator extends Operator {
+public final class ConsolidateOperator extends HoldingOperator {
     private final PackedRows rows;
     private final Tally tally;
     private final ChunkWriter output;

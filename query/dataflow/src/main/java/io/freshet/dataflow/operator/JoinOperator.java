@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the anti join padded with NULLs. A key enters P at once, so that a fill needn't take back its output. It leaves P only
  * when the step is flushed, so that replacing a key's only row doesn't touch the left rows at all.
  */
-public final class JoinOperator extends Operator {
+public final class JoinOperator extends HoldingOperator {
     private final JoinKind kind;
     private final RowIndex left;
     private final RowIndex right;

@@ -24,9 +24,6 @@ public abstract class Operator {
     /** Takes changes to the input. */
     public abstract void accept(Chunk changes);
 
-    /** Gives what was held back. It is called once the input is whole for this step, and must be cheap when idle. */
-    public void flush() {}
-
     /** How many changes it has passed on. */
     public final long emitted() {
         return emitted;

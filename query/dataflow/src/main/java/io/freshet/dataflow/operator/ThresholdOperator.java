@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * stands. When b moves, the key's rows are kept in order of their values, so only those between the old and the new b are
  * updated.
  */
-public final class ThresholdOperator extends Operator {
+public final class ThresholdOperator extends HoldingOperator {
     private final int column;
     private final Comparison comparison;
     private final ValueOrder order;

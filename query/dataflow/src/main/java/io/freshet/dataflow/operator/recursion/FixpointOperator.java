@@ -3,7 +3,7 @@ package io.freshet.dataflow.operator.recursion;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.SortedBag;
@@ -15,13 +15,13 @@ import java.util.List;
  * Takes the rows of a recursion's base and step, and gives its result, which the step reads too. What it gives in one
  * round comes back for a later one, so the flush goes through the rounds until nothing is left to do.
  */
-public abstract sealed class FixpointOperator extends Operator permits BagFixpoint, SetFixpoint {
+public abstract sealed class FixpointOperator extends HoldingOperator permits BagFixpoint, SetFixpoint {
     /** The number of columns before the round. */
     final int width;
     /** Takes rows followed by their rounds. */
     final ChunkWriter output;
 
-    private final List<Operator> holding = new ArrayList<>();
+    private final List<HoldingOperator> holding = new ArrayList<>();
     private final SortedBag agenda;
     private final SortedBag.Cursor next;
     private final ByteArrayList task = new ByteArrayList();
@@ -39,7 +39,7 @@ public abstract sealed class FixpointOperator extends Operator permits BagFixpoi
     }
 
     /** Adds an operator of the step that holds changes back, after those that it reads. */
-    public final void flushEachRound(Operator operator) {
+    public final void flushEachRound(HoldingOperator operator) {
         holding.add(operator);
     }
 

@@ -9,7 +9,7 @@ import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.graph.WindowFunction;
 import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.RowOrder;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.WorkingMemory;
@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * d(w(A)) = w(S + dA) − w(S), where S is a segment of the partition that is wide enough. It covers the neighbours for
  * bounded frames, the rest of the partition for ranks and frames from the start, and all of it for frames to the end.
  */
-public final class WindowOperator extends Operator {
+public final class WindowOperator extends HoldingOperator {
     private static final int ROWS = 0;
     private static final int PEER_GROUPS = 1;
     private static final int CHANGES = 2;

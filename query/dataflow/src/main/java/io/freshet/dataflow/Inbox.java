@@ -1,0 +1,145 @@
+package io.freshet.dataflow;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.dataflow.batch.Chunk;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages that a range has been sent after a stage. A message is a run of self-contained entries, so that those for the
+ * same range can be joined end to end on their way, and one that says nothing is empty. An entry is a negative word that gives
+ * news, or three words and a row: its exchange's number, its count and its length.
+ */
+final class Inbox {
+    /** Says that the sender knows of changes, anywhere, that this pass won't bring this far. */
+    private static final int UNFINISHED = -1;
+
+    /** An evicted view is this number less its place. */
+    private static final int FIRST_EVICTED = -2;
+
+    /** Smaller messages are joined, since a chunk costs much the same however few its rows. */
+    private static final int BUNDLE_BYTES = 1 << 18;
+
+    /** Takes rows that begin at {@code starts}, which it may overwrite. */
+    @FunctionalInterface
+    interface Receiver {
+        void receive(int exchange, byte[] data, int[] starts, long[] diffs, int size);
+    }
+
+    /** @param entries for each exchange that has rows here, where their counts are */
+    private record Bundle(byte[] data, @Nullable IntArrayList[] entries) {}
+
+    private final int exchanges;
+    private final List<Bundle> bundles = new ArrayList<>(1);
+    private final BitSet evicted = new BitSet(0);
+    private boolean unfinished;
+
+    Inbox(List<byte[]> messages, int exchanges) {
+        this.exchanges = exchanges;
+        int first = 0;
+        int bytes = 0;
+        for (int i = 0; i < messages.size(); i++) {
+            if (i > first && messages.get(i).length > BUNDLE_BYTES - bytes) {
+                sort(joined(messages.subList(first, i), bytes));
+                first = i;
+                bytes = 0;
+            }
+            bytes += messages.get(i).length;
+        }
+        sort(joined(messages.subList(first, messages.size()), bytes));
+    }
+
+    /** Adds to each message what its sender has to tell: see {@link #isUnfinished} and {@link #evicted}. */
+    static void addNews(byte[][] messages, boolean unfinished, BitSet evicted) {
+        if (!unfinished && evicted.isEmpty()) {
+            return;
+        }
+        RowBuilder words = unfinished ? new RowBuilder().addWord(UNFINISHED) : new RowBuilder();
+        evicted.stream().forEach(view -> words.addWord(FIRST_EVICTED - view));
+        byte[] news = words.toBytes();
+        for (int range = 0; range < messages.length; range++) {
+            messages[range] = joined(List.of(messages[range], news), messages[range].length + news.length);
+        }
+    }
+
+    boolean isUnfinished() {
+        return unfinished;
+    }
+
+    /** The places of views that have been given up on, if there is news of that. */
+    BitSet evicted() {
+        return evicted;
+    }
+
+    /** Hands over the rows, one exchange after another, in chunks. */
+    void deliver(Receiver receiver) {
+        for (int exchange = 0; exchange < exchanges; exchange++) {
+            for (Bundle bundle : bundles) {
+                IntArrayList entries = bundle.entries[exchange];
+                if (entries != null) {
+                    deliver(exchange, bundle.data, entries, receiver);
+                }
+            }
+        }
+    }
+
+    private static void deliver(int exchange, byte[] data, IntArrayList entries, Receiver receiver) {
+        int[] starts = new int[Math.min(entries.size(), Chunk.CAPACITY)];
+        long[] diffs = new long[starts.length];
+        int size = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            int at = entries.getInt(i);
+            long diff = RowFormat.word(data, at);
+            starts[size] = RowFormat.skip(data, RowFormat.skip(data, at));
+            diffs[size++] = diff;
+            if (Chunk.isFull(size, diff) || i == entries.size() - 1) {
+                receiver.receive(exchange, data, starts, diffs, size);
+                size = 0;
+            }
+        }
+    }
+
+    private void sort(byte[] data) {
+        if (data.length == 0) {
+            return;
+        }
+        @Nullable IntArrayList[] entries = new IntArrayList[exchanges];
+        for (int at = 0; at < data.length; ) {
+            int exchange = (int) RowFormat.word(data, at);
+            at = RowFormat.skip(data, at);
+            if (exchange == UNFINISHED) {
+                unfinished = true;
+            } else if (exchange <= FIRST_EVICTED) {
+                evicted.set(FIRST_EVICTED - exchange);
+            } else {
+                IntArrayList own = entries[exchange];
+                if (own == null) {
+                    own = new IntArrayList(32);
+                    entries[exchange] = own;
+                }
+                own.add(at);
+                at = RowFormat.skip(data, at);
+                at = RowFormat.skip(data, at) + (int) RowFormat.word(data, at);
+            }
+        }
+        bundles.add(new Bundle(data, entries));
+    }
+
+    private static byte[] joined(List<byte[]> messages, int bytes) {
+        if (messages.size() == 1 || bytes == 0) {
+            return bytes == 0 ? ByteArrays.EMPTY_ARRAY : messages.getFirst();
+        }
+        byte[] all = new byte[bytes];
+        int at = 0;
+        for (byte[] message : messages) {
+            System.arraycopy(message, 0, all, at, message.length);
+            at += message.length;
+        }
+        return all;
+    }
+}
