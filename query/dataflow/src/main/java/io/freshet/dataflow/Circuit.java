@@ -202,7 +202,11 @@ final class Circuit {
         Outbox outbox = stages.get(step.stage() - 1).outbox;
         int number = exchanges.size();
         ExchangeOperator exchange = new ExchangeOperator(
-                by, broadcast, columns, here, (range, diff, row, offset, length) -> outbox.add(number, range, diff, row, offset, length));
+                by,
+                broadcast,
+                columns,
+                here,
+                (range, diff, row, offset, length) -> outbox.add(number, range, diff, row, offset, length));
         exchanges.add(exchange);
         return exchange;
     }

@@ -7,14 +7,35 @@ import java.util.function.Consumer;
 public final class ChunkWriter {
     private final Layout layout;
     private final Consumer<Chunk> target;
-    private final RowBuilder bytes = new RowBuilder();
-    private final int[] starts = new int[Chunk.CAPACITY];
-    private final long[] diffs = new long[Chunk.CAPACITY];
+    private final RowBuilder bytes;
+    private final int[] starts;
+    private final long[] diffs;
     private int size;
 
+    /** What one writer after another may use. */
+    static final class Buffers {
+        private final int[] starts = new int[Chunk.CAPACITY];
+        private final long[] diffs = new long[Chunk.CAPACITY];
+        private RowBuilder bytes = new RowBuilder();
+
+        void trim() {
+            if (bytes.data().length > Scratch.KEPT_BYTES) {
+                bytes = new RowBuilder();
+            }
+        }
+    }
+
+    /** A writer to keep. Most operators take one from a {@link Scratch} instead. */
     public ChunkWriter(Layout layout, Consumer<Chunk> target) {
+        this(layout, target, new Buffers());
+    }
+
+    ChunkWriter(Layout layout, Consumer<Chunk> target, Buffers buffers) {
         this.layout = layout;
         this.target = target;
+        this.bytes = buffers.bytes.clear();
+        this.starts = buffers.starts;
+        this.diffs = buffers.diffs;
     }
 
     /** Starts a row, whose values the caller appends to the result. */

@@ -7,25 +7,20 @@ import io.freshet.core.row.Vector;
 
 /** Some columns of a chunk as encoded rows, each beginning with a hashed key. The buffers are used again. */
 public final class PackedRows {
-    private final int[] columns;
-    private final int keyColumns;
-    private final RowBuilder bytes = new RowBuilder();
+    private RowBuilder bytes = new RowBuilder();
     private final int[] starts = new int[Chunk.CAPACITY + 1];
     private final int[] keyLengths = new int[Chunk.CAPACITY];
     private final long[] hashes = new long[Chunk.CAPACITY];
 
-    /** @param keyColumns how many of the columns, from the first, are the key */
-    public PackedRows(int[] columns, int keyColumns) {
-        this.columns = columns;
-        this.keyColumns = keyColumns;
+    PackedRows() {}
+
+    void trim() {
+        if (bytes.data().length > Scratch.KEPT_BYTES) {
+            bytes = new RowBuilder();
+        }
     }
 
-    /** For rows that are all key. */
-    public PackedRows(int[] columns) {
-        this(columns, columns.length);
-    }
-
-    public void pack(Chunk chunk) {
+    void pack(Chunk chunk, int[] columns, int keyColumns) {
         Vector[] vectors = new Vector[columns.length];
         for (int i = 0; i < vectors.length; i++) {
             vectors[i] = chunk.vector(columns[i]);

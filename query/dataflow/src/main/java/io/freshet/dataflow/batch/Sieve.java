@@ -7,29 +7,25 @@ import io.freshet.core.row.Vector;
 /** Drops the pairs that agree on all the columns that one reader uses. */
 public final class Sieve {
     private final int[] columns;
-    private final int[] pairs = new int[Chunk.CAPACITY / 2];
-    private final int[] rows = new int[Chunk.CAPACITY];
 
     public Sieve(int[] columns) {
         this.columns = columns;
     }
 
-    /** The chunk without those pairs. It is valid until the next call. */
-    public Chunk apply(Chunk chunk) {
-        int unchanged = findUnchanged(chunk);
-        return unchanged == 0 ? chunk : chunk.select(rows, listOthers(chunk.size(), unchanged));
+    /** The chunk without those pairs. It is valid until the scratch is closed, or sieves again. */
+    public Chunk apply(Chunk chunk, Scratch scratch) {
+        int unchanged = findUnchanged(chunk, scratch.pairs);
+        return unchanged == 0
+                ? chunk
+                : chunk.select(scratch.sieved, listOthers(chunk.size(), scratch.pairs, unchanged, scratch.sieved));
     }
 
-    /** Lists the rows that remain in {@link #rows}, and returns their number. */
-    public int list(Chunk chunk) {
-        return listOthers(chunk.size(), findUnchanged(chunk));
+    /** Lists the rows that remain in {@link Scratch#rows}, and returns their number. */
+    public int list(Chunk chunk, Scratch scratch) {
+        return listOthers(chunk.size(), scratch.pairs, findUnchanged(chunk, scratch.pairs), scratch.rows);
     }
 
-    public int[] rows() {
-        return rows;
-    }
-
-    private int findUnchanged(Chunk chunk) {
+    private int findUnchanged(Chunk chunk, int[] pairs) {
         int count = 0;
         for (int row = 0; row < chunk.size(); row++) {
             if (chunk.startsPair(row)) {
@@ -37,12 +33,12 @@ public final class Sieve {
             }
         }
         for (int i = 0; i < columns.length && count > 0; i++) {
-            count = keepEqual(chunk.vector(columns[i]), count);
+            count = keepEqual(chunk.vector(columns[i]), pairs, count);
         }
         return count;
     }
 
-    private int keepEqual(Vector values, int count) {
+    private static int keepEqual(Vector values, int[] pairs, int count) {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             int row = pairs[i];
@@ -68,7 +64,7 @@ public final class Sieve {
                 && Bytes.equal(values.heap(), values.offset(first), values.heap(), values.offset(second), length);
     }
 
-    private int listOthers(int size, int unchanged) {
+    private static int listOthers(int size, int[] pairs, int unchanged, int[] rows) {
         int count = 0;
         int row = 0;
         for (int i = 0; i <= unchanged; i++) {

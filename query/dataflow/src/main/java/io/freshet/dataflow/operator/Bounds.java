@@ -6,6 +6,8 @@ import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.Blobs;
 import io.freshet.dataflow.state.KeyedTable;
@@ -38,7 +40,7 @@ final class Bounds extends HoldingOperator {
     private final ValueOrder order;
     private final Listener listener;
     private final Bound absent;
-    private final PackedRows packed;
+    private final Packing packing;
     private final Tally changes;
     private final KeyedTable keys;
     private final Blobs values;
@@ -57,7 +59,7 @@ final class Bounds extends HoldingOperator {
         this.listener = listener;
         this.absent = bound(threshold.absent());
         this.last = absent;
-        this.packed = new PackedRows(Columns.toArray(
+        this.packing = new Packing(Columns.toArray(
                 Stream.concat(threshold.boundKeys().stream(), Stream.of(0)).toList()));
         this.changes = store.tally();
         store.keep(tape -> started = tape.flag(started));
@@ -76,14 +78,16 @@ final class Bounds extends HoldingOperator {
 
     @Override
     public void accept(Chunk chunk) {
-        packed.pack(chunk);
-        for (int i = 0; i < chunk.size(); i++) {
-            changes.add(packed.data(), packed.start(i), packed.length(i), packed.hash(i), chunk.diffs()[i]);
+        try (Scratch scratch = Scratch.take()) {
+            PackedRows packed = packing.pack(chunk, scratch);
+            for (int i = 0; i < chunk.size(); i++) {
+                changes.add(packed.data(), packed.start(i), packed.length(i), packed.hash(i), chunk.diffs()[i]);
+            }
+            if (!started && chunk.size() == 1 && chunk.diffs()[0] == 1) {
+                flush();
+            }
+            started = true;
         }
-        if (!started && chunk.size() == 1 && chunk.diffs()[0] == 1) {
-            flush();
-        }
-        started = true;
     }
 
     @Override

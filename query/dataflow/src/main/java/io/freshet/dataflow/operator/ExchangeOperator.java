@@ -5,7 +5,9 @@ import io.freshet.core.KeyRange;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
 import io.freshet.dataflow.batch.Repeats;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Datum;
@@ -35,7 +37,7 @@ public final class ExchangeOperator extends Operator {
     private final boolean copiesHot;
     private final Post post;
     private final Sieve sieve;
-    private final PackedRows packed;
+    private final Packing packing;
     private final Layout layout;
 
     /** Present if rows are sent with nothing but their key, as for a count or DISTINCT, and so often repeat. */
@@ -55,19 +57,26 @@ public final class ExchangeOperator extends Operator {
         this.broadcast = broadcast;
         this.post = post;
         this.sieve = new Sieve(columns.input());
-        this.packed = new PackedRows(sent, keys.size());
+        this.packing = new Packing(sent, keys.size());
         this.repeats = sent.length == keys.size() ? new Repeats() : null;
         this.layout = new Layout(columns.width(), sent);
     }
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        packed.pack(chunk);
-        long[] diffs = repeats == null ? chunk.diffs() : repeats.merge(packed, chunk);
-        for (int row = 0; row < chunk.size(); row++) {
-            if (diffs[row] != 0) {
-                post.send(rangeOf(packed.hashes()[row]), diffs[row], packed.data(), packed.start(row), packed.length(row));
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            PackedRows packed = packing.pack(chunk, scratch);
+            long[] diffs = repeats == null ? chunk.diffs() : repeats.merge(packed, chunk);
+            for (int row = 0; row < chunk.size(); row++) {
+                if (diffs[row] != 0) {
+                    post.send(
+                            rangeOf(packed.hashes()[row]),
+                            diffs[row],
+                            packed.data(),
+                            packed.start(row),
+                            packed.length(row));
+                }
             }
         }
     }

@@ -7,6 +7,7 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Column;
 import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import java.util.Arrays;
@@ -40,13 +41,15 @@ public final class ExpandOperator extends Operator {
 
     @Override
     public void accept(Chunk changes) {
-        input = sieve.apply(changes);
-        Vector[] values = new Vector[arrays.length];
-        Arrays.setAll(values, i -> input.vector(arrays[i]));
-        for (int row = 0; row < input.size(); row++) {
-            expand(values, row);
+        try (Scratch scratch = Scratch.take()) {
+            input = sieve.apply(changes, scratch);
+            Vector[] values = new Vector[arrays.length];
+            Arrays.setAll(values, i -> input.vector(arrays[i]));
+            for (int row = 0; row < input.size(); row++) {
+                expand(values, row);
+            }
+            output.flush();
         }
-        output.flush();
     }
 
     private void expand(Vector[] values, int row) {

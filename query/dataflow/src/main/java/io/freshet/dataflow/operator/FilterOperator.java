@@ -3,6 +3,7 @@ package io.freshet.dataflow.operator;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Op;
@@ -31,17 +32,19 @@ public final class FilterOperator extends Operator {
 
     @Override
     public void accept(Chunk changes) {
-        Chunk kept = sieve.apply(changes);
-        boolean failed = false;
-        for (int i = 0; i < tests.size() && kept.size() > 0; i++) {
-            Test test = tests.get(i);
-            Vector verdicts = test.formula.evaluate(kept);
-            failed |= test.mode != Condition.Mode.MAY_HOLD && Results.hasError(verdicts, kept.size());
-            if (test.mode != Condition.Mode.EVALUATES) {
-                kept = dropRejected(kept, verdicts);
+        try (Scratch scratch = Scratch.take()) {
+            Chunk kept = sieve.apply(changes, scratch);
+            boolean failed = false;
+            for (int i = 0; i < tests.size() && kept.size() > 0; i++) {
+                Test test = tests.get(i);
+                Vector verdicts = test.formula.evaluate(kept);
+                failed |= test.mode != Condition.Mode.MAY_HOLD && Results.hasError(verdicts, kept.size());
+                if (test.mode != Condition.Mode.EVALUATES) {
+                    kept = dropRejected(kept, verdicts);
+                }
             }
+            emit(failed ? raiseErrors(kept) : kept);
         }
-        emit(failed ? raiseErrors(kept) : kept);
     }
 
     private static Chunk dropRejected(Chunk chunk, Vector verdicts) {

@@ -4,12 +4,13 @@ import io.freshet.core.row.RowFormat;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.RowIndex.KeyChange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,8 +37,7 @@ public final class IndexOperator extends Operator {
     private final boolean isUnique;
     private final List<Boolean> nullsMatch;
     private final Sieve sieve;
-    private final PackedRows packed;
-    private final boolean[] unmatchable = new boolean[Chunk.CAPACITY];
+    private final Packing packing;
     private final List<Listener> listeners = new ArrayList<>();
 
     /** {@code isUnique} is a hint that a key has one row at most, between steps. */
@@ -50,25 +50,27 @@ public final class IndexOperator extends Operator {
         this.isUnique = isUnique;
         this.nullsMatch = index.nullsMatch();
         this.sieve = new Sieve(columns.input());
-        this.packed = new PackedRows(stored, index.keys().size());
+        this.packing = new Packing(stored, index.keys().size());
     }
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        if (chunk.size() == 0) {
-            return;
-        }
-        packed.pack(chunk);
-        findUnmatchable(chunk);
-        rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
-        KeyChange[] keyChanges = new KeyChange[chunk.size()];
-        for (int row = 0; row < chunk.size(); row++) {
-            keyChanges[row] = unmatchable[row] ? KeyChange.NEITHER : store(row, chunk.diffs()[row]);
-        }
-        Update update = new Update(chunk, packed, keyChanges);
-        for (int i = listeners.size() - 1; i >= 0; i--) {
-            listeners.get(i).changed(update);
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            if (chunk.size() == 0) {
+                return;
+            }
+            PackedRows packed = packing.pack(chunk, scratch);
+            boolean[] unmatchable = findUnmatchable(chunk);
+            KeyChange[] keyChanges = new KeyChange[chunk.size()];
+            rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
+            for (int row = 0; row < chunk.size(); row++) {
+                keyChanges[row] = unmatchable[row] ? KeyChange.NEITHER : store(packed, row, chunk.diffs()[row]);
+            }
+            Update update = new Update(chunk, packed, keyChanges);
+            for (int i = listeners.size() - 1; i >= 0; i--) {
+                listeners.get(i).changed(update);
+            }
         }
     }
 
@@ -97,14 +99,14 @@ public final class IndexOperator extends Operator {
                         .toArray());
     }
 
-    private KeyChange store(int row, long diff) {
+    private KeyChange store(PackedRows packed, int row, long diff) {
         return rows.add(
                 packed.data(), packed.start(row), packed.keyLength(row), packed.length(row), packed.hash(row), diff);
     }
 
     /** A NULL that can't match is stored on neither side, so a search for it finds nothing. */
-    private void findUnmatchable(Chunk chunk) {
-        Arrays.fill(unmatchable, 0, chunk.size(), false);
+    private boolean[] findUnmatchable(Chunk chunk) {
+        boolean[] unmatchable = new boolean[chunk.size()];
         for (int i = 0; i < nullsMatch.size(); i++) {
             if (!nullsMatch.get(i)) {
                 byte[] tags = chunk.vector(stored[i]).tags();
@@ -113,5 +115,6 @@ public final class IndexOperator extends Operator {
                 }
             }
         }
+        return unmatchable;
     }
 }

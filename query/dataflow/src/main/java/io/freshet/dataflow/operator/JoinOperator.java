@@ -8,12 +8,14 @@ import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Column;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.RowIndex.KeyChange;
 import io.freshet.dataflow.state.Tally;
 import io.freshet.plan.JoinKind;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +32,14 @@ public final class JoinOperator extends HoldingOperator {
     private final Sieve leftSieve;
     private final Sieve rightSieve;
     /** Left changes with stored right rows. */
-    private final Matches fromLeft;
+    private final Matches.Side fromLeft;
     /** Right changes with stored left rows. */
-    private final Matches fromRight;
+    private final Matches.Side fromRight;
 
     /** Keys that have no row on the right any more, but are still in P. */
     private final Tally leaving;
 
     private final Chunk nullRow;
-    private final int[] kept = new int[Chunk.CAPACITY];
-    private final long[] hashes = new long[Chunk.CAPACITY];
     private final RowBuilder key = new RowBuilder();
 
     public JoinOperator(
@@ -56,10 +56,11 @@ public final class JoinOperator extends HoldingOperator {
 
         this.leftSieve = new Sieve(columns.input());
         this.rightSieve = new Sieve(columns.read().getLast().stream().toArray());
-        this.fromLeft =
-                new Matches(rightIndex, rightIndex.layout(leftWidth, columns.live(), width), 0, workspace, this::emit);
-        this.fromRight =
-                new Matches(leftIndex, leftIndex.layout(0, columns.live(), width), leftWidth, workspace, this::emit);
+        Consumer<Chunk> target = workspace.checked(this::emit);
+        this.fromLeft = new Matches.Side(
+                right, rightIndex.storedColumns(), rightIndex.layout(leftWidth, columns.live(), width), 0, target);
+        this.fromRight = new Matches.Side(
+                left, leftIndex.storedColumns(), leftIndex.layout(0, columns.live(), width), leftWidth, target);
         this.leaving = workspace.store().tally();
         this.nullRow = nullRow(width - leftWidth);
         if (kind != JoinKind.INNER) {
@@ -79,51 +80,61 @@ public final class JoinOperator extends HoldingOperator {
         if (leaving.isEmpty()) {
             return;
         }
-        fromRight.begin(nullRow);
-        while (leaving.take(key) != 0) {
-            flip(left.first(key.data(), 0, key.length(), (int) Hashing.hash(key.data(), 0, key.length())), -1);
+        try (Scratch scratch = Scratch.take()) {
+            Matches flipped = new Matches(fromRight, nullRow, scratch);
+            while (leaving.take(key) != 0) {
+                flip(
+                        flipped,
+                        left.first(key.data(), 0, key.length(), (int) Hashing.hash(key.data(), 0, key.length())),
+                        -1);
+            }
+            flipped.finish();
         }
-        fromRight.finish();
     }
 
     private void leftChanged(IndexOperator.Update update) {
-        if (kind.keepsRight()) {
-            probe(update, leftSieve, right, fromLeft, kind == JoinKind.LEFT);
-            return;
+        try (Scratch scratch = Scratch.take()) {
+            if (kind.keepsRight()) {
+                probe(update, leftSieve, fromLeft, kind == JoinKind.LEFT, scratch);
+                return;
+            }
+            PackedRows keys = update.keys();
+            int candidates = leftSieve.list(update.chunk(), scratch);
+            prefetch(right, keys, scratch, candidates);
+            int count = 0;
+            for (int i = 0; i < candidates; i++) {
+                int row = scratch.rows[i];
+                boolean matched = right.has(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row))
+                        || isLeaving(keys, row);
+                scratch.entries[count] = row;
+                count += matched == (kind == JoinKind.SEMI) ? 1 : 0;
+            }
+            emit(update.chunk().select(scratch.entries, count));
         }
-        PackedRows keys = update.keys();
-        int candidates = leftSieve.list(update.chunk());
-        prefetch(right, keys, leftSieve.rows(), candidates);
-        int count = 0;
-        for (int i = 0; i < candidates; i++) {
-            int row = leftSieve.rows()[i];
-            boolean matched = right.has(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row))
-                    || isLeaving(keys, row);
-            kept[count] = row;
-            count += matched == (kind == JoinKind.SEMI) ? 1 : 0;
-        }
-        emit(update.chunk().select(kept, count));
     }
 
     private void rightChanged(IndexOperator.Update update) {
-        if (kind.keepsRight()) {
-            probe(update, rightSieve, left, fromRight, false);
-        }
-        if (kind != JoinKind.INNER) {
-            trackKeys(update);
+        try (Scratch scratch = Scratch.take()) {
+            if (kind.keepsRight()) {
+                probe(update, rightSieve, fromRight, false, scratch);
+            }
+            if (kind != JoinKind.INNER) {
+                trackKeys(update, scratch);
+            }
         }
     }
 
-    private void probe(IndexOperator.Update update, Sieve sieve, RowIndex other, Matches matches, boolean pads) {
+    private void probe(IndexOperator.Update update, Sieve sieve, Matches.Side side, boolean pads, Scratch scratch) {
+        RowIndex other = side.index();
         Chunk chunk = update.chunk();
         PackedRows keys = update.keys();
-        int count = sieve.list(chunk);
+        int count = sieve.list(chunk, scratch);
         if (count == 0) {
             return;
         }
-        int[] rows = sieve.rows();
-        prefetch(other, keys, rows, count);
-        matches.begin(chunk);
+        int[] rows = scratch.rows;
+        prefetch(other, keys, scratch, count);
+        Matches matches = new Matches(side, chunk, scratch);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             int first = first(other, keys, row);
@@ -138,7 +149,8 @@ public final class JoinOperator extends HoldingOperator {
         matches.finish();
     }
 
-    private void trackKeys(IndexOperator.Update update) {
+    private void trackKeys(IndexOperator.Update update, Scratch scratch) {
+        long[] hashes = scratch.hashes;
         PackedRows keys = update.keys();
         int count = 0;
         for (int row = 0; row < update.chunk().size(); row++) {
@@ -146,29 +158,29 @@ public final class JoinOperator extends HoldingOperator {
             count += update.keyChanges()[row] == KeyChange.APPEARED ? 1 : 0;
         }
         left.prefetch(hashes, count);
-        fromRight.begin(nullRow);
+        Matches flipped = new Matches(fromRight, nullRow, scratch);
         for (int row = 0; row < update.chunk().size(); row++) {
             KeyChange change = update.keyChanges()[row];
             if (change == KeyChange.APPEARED && !isLeaving(keys, row)) {
-                flip(first(left, keys, row), 1);
+                flip(flipped, first(left, keys, row), 1);
             } else if (change != KeyChange.NEITHER) {
                 long diff = change == KeyChange.VANISHED ? 1 : -1;
                 leaving.add(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row), diff);
             }
         }
-        fromRight.finish();
+        flipped.finish();
     }
 
-    private void prefetch(RowIndex index, PackedRows keys, int[] rows, int count) {
+    private static void prefetch(RowIndex index, PackedRows keys, Scratch scratch, int count) {
         for (int i = 0; i < count; i++) {
-            hashes[i] = keys.hashes()[rows[i]];
+            scratch.hashes[i] = keys.hashes()[scratch.rows[i]];
         }
-        index.prefetch(hashes, count);
+        index.prefetch(scratch.hashes, count);
     }
 
     /** Gives the left rows of a key that entered P (1) or left it (-1). */
-    private void flip(int firstLeft, int direction) {
-        fromRight.addAll(firstLeft, 0, kind == JoinKind.SEMI ? direction : -direction, false);
+    private void flip(Matches flipped, int firstLeft, int direction) {
+        flipped.addAll(firstLeft, 0, kind == JoinKind.SEMI ? direction : -direction, false);
     }
 
     private boolean isLeaving(PackedRows keys, int row) {

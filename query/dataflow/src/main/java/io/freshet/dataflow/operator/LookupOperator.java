@@ -5,6 +5,8 @@ import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Column;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.KeyedTable;
@@ -18,7 +20,7 @@ public final class LookupOperator extends Operator {
     private static final int END = -1;
 
     private final Sieve sieve;
-    private final PackedRows keys;
+    private final Packing packing;
     private final int width;
     /** For each key, its first entry plus one. */
     private final KeyedTable firstEntries;
@@ -26,13 +28,10 @@ public final class LookupOperator extends Operator {
     private final int[] nextEntries;
 
     private final Column[] values;
-    private final int[] rows = new int[Chunk.CAPACITY];
-    private final int[] entries = new int[Chunk.CAPACITY];
-    private int size;
 
     public LookupOperator(Op.Lookup lookup, Columns columns, Workspace workspace) {
         this.sieve = new Sieve(columns.input());
-        this.keys = new PackedRows(Columns.toArray(lookup.keys()));
+        this.packing = new Packing(Columns.toArray(lookup.keys()));
         this.width = columns.width();
         this.firstEntries = workspace.store().table(1);
         this.nextEntries = new int[lookup.entries().size()];
@@ -50,43 +49,41 @@ public final class LookupOperator extends Operator {
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        keys.pack(chunk);
-        for (int row = 0; row < chunk.size(); row++) {
-            boolean pair = chunk.startsPair(row) && keys.sameKey(row, row + 1);
-            for (int entry = firstEntry(row); entry != END; entry = nextEntries[entry]) {
-                if (size >= Chunk.ROWS) {
-                    emitMatches(chunk);
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            PackedRows keys = packing.pack(chunk, scratch);
+            int size = 0;
+            for (int row = 0; row < chunk.size(); row++) {
+                int last = chunk.startsPair(row) && keys.sameKey(row, row + 1) ? row + 1 : row;
+                for (int entry = firstEntry(keys, row); entry != END; entry = nextEntries[entry]) {
+                    if (size >= Chunk.ROWS) {
+                        emitMatches(chunk, scratch, size);
+                        size = 0;
+                    }
+                    for (int matched = row; matched <= last; matched++) {
+                        scratch.rows[size] = matched;
+                        scratch.entries[size++] = entry;
+                    }
                 }
-                match(row, entry);
-                if (pair) {
-                    match(row + 1, entry);
-                }
+                row = last;
             }
-            row += pair ? 1 : 0;
+            emitMatches(chunk, scratch, size);
         }
-        emitMatches(chunk);
     }
 
-    private int firstEntry(int row) {
+    private int firstEntry(PackedRows keys, int row) {
         int found = firstEntries.find(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
         return found == StateStore.NONE ? END : (int) firstEntries.word(found, FIRST) - 1;
     }
 
-    private void match(int row, int entry) {
-        rows[size] = row;
-        entries[size++] = entry;
-    }
-
-    private void emitMatches(Chunk chunk) {
+    private void emitMatches(Chunk chunk, Scratch scratch, int size) {
         if (size == 0) {
             return;
         }
-        Chunk output = chunk.gather(rows, size, width);
+        Chunk output = chunk.gather(scratch.rows, size, width);
         for (int i = 0; i < values.length; i++) {
-            output.columns()[width - values.length + i] = values[i].gather(entries, size);
+            output.columns()[width - values.length + i] = values[i].gather(scratch.entries, size);
         }
-        size = 0;
         emit(output);
     }
 

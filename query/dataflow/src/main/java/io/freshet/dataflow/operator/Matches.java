@@ -3,8 +3,8 @@ package io.freshet.dataflow.operator;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
-import io.freshet.dataflow.batch.Column;
 import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.state.Counts;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.StateStore;
@@ -12,29 +12,28 @@ import java.util.function.Consumer;
 
 /** Makes a join's output from the rows of a chunk on one side and the stored rows of the other. */
 final class Matches {
-    private final RowIndex index;
-    private final int storedColumns;
-
-    private final ChunkWriter writer;
-    private final int[] probeRows = new int[Chunk.CAPACITY];
-    private Chunk probe = new Chunk(0, new long[0], new Column[0]);
-
     /**
+     * How one side's stored rows are joined to the other's changes.
+     *
      * @param layout where the stored rows go in the output
      * @param probeOffset where the chunk's columns go
      */
-    Matches(IndexOperator stored, Layout layout, int probeOffset, Workspace workspace, Consumer<Chunk> target) {
-        this.index = stored.rows();
-        this.storedColumns = stored.storedColumns();
+    record Side(RowIndex index, int storedColumns, Layout layout, int probeOffset, Consumer<Chunk> target) {}
 
-        this.writer = workspace.writer(layout, output -> {
-            probe.gatherInto(output.columns(), probeOffset, probeRows, output.size());
-            target.accept(output);
+    private final RowIndex index;
+    private final int storedColumns;
+    private final ChunkWriter writer;
+    private final int[] probeRows;
+
+    /** It uses the scratch's writer and entries. */
+    Matches(Side side, Chunk probe, Scratch scratch) {
+        this.index = side.index;
+        this.storedColumns = side.storedColumns;
+        this.probeRows = scratch.entries;
+        this.writer = scratch.writer(side.layout, output -> {
+            probe.gatherInto(output.columns(), side.probeOffset, scratch.entries, output.size());
+            side.target.accept(output);
         });
-    }
-
-    void begin(Chunk chunk) {
-        probe = chunk;
     }
 
     /** Joins a row to every entry from {@code first} on, and with {@code pair} the row after it too. */

@@ -2,6 +2,7 @@ package io.freshet.dataflow.operator;
 
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 
@@ -21,18 +22,20 @@ public final class OutputOperator extends Operator {
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        Vector[] columns = new Vector[width];
-        boolean failed = false;
-        for (int i = 0; i < width; i++) {
-            columns[i] = chunk.vector(i);
-            failed |= !results.keepsErrors() && Results.hasError(columns[i], chunk.size());
-        }
-        for (int row = 0; row < chunk.size(); row++) {
-            int[] views = recipients.of(chunk, row);
-            long diff = chunk.diffs()[row];
-            if (!failed || !results.raiseFirstError(views, columns, row, diff)) {
-                results.addRow(views, columns, row, diff);
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            Vector[] columns = new Vector[width];
+            boolean failed = false;
+            for (int i = 0; i < width; i++) {
+                columns[i] = chunk.vector(i);
+                failed |= !results.keepsErrors() && Results.hasError(columns[i], chunk.size());
+            }
+            for (int row = 0; row < chunk.size(); row++) {
+                int[] views = recipients.of(chunk, row);
+                long diff = chunk.diffs()[row];
+                if (!failed || !results.raiseFirstError(views, columns, row, diff)) {
+                    results.addRow(views, columns, row, diff);
+                }
             }
         }
     }

@@ -6,6 +6,8 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.SortedBag;
@@ -26,7 +28,7 @@ public final class ThresholdOperator extends HoldingOperator {
     private final Comparison comparison;
     private final ValueOrder order;
     private final Sieve sieve;
-    private final PackedRows packed;
+    private final Packing packing;
     private final ChunkWriter output;
     private final Bounds bounds;
 
@@ -43,7 +45,7 @@ public final class ThresholdOperator extends HoldingOperator {
         this.comparison = threshold.comparison();
         this.order = ValueOrder.of(type.withoutModifier());
         this.sieve = new Sieve(columns.input());
-        this.packed = new PackedRows(
+        this.packing = new Packing(
                 IntStream.concat(IntStream.of(Columns.toArray(threshold.keys())), IntStream.of(kept))
                         .toArray(),
                 threshold.keys().size());
@@ -62,26 +64,28 @@ public final class ThresholdOperator extends HoldingOperator {
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        packed.pack(chunk);
-        Vector values = chunk.vector(column);
-        for (int row = 0; row < chunk.size(); row++) {
-            int keyLength = packed.keyLength(row);
-            int offset = packed.start(row) + keyLength;
-            int length = packed.length(row) - keyLength;
-            RowBuilder out = output.addRow(chunk.diffs()[row]).addEncoded(packed.data(), offset, length);
-            if (values.isNull(row) || values.isError(row)) {
-                out.add(values, row);
-                continue;
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            PackedRows packed = packing.pack(chunk, scratch);
+            Vector values = chunk.vector(column);
+            for (int row = 0; row < chunk.size(); row++) {
+                int keyLength = packed.keyLength(row);
+                int offset = packed.start(row) + keyLength;
+                int length = packed.length(row) - keyLength;
+                RowBuilder out = output.addRow(chunk.diffs()[row]).addEncoded(packed.data(), offset, length);
+                if (values.isNull(row) || values.isError(row)) {
+                    out.add(values, row);
+                    continue;
+                }
+                entry.clear();
+                entry.addElements(0, packed.data(), packed.start(row), keyLength);
+                order.appendSortKey(values, row, entry);
+                verdict(bounds.of(packed, row), keyLength).addTo(out);
+                TreeKeys.appendRow(entry, packed.data(), offset, length);
+                rows.add(entry, chunk.diffs()[row]);
             }
-            entry.clear();
-            entry.addElements(0, packed.data(), packed.start(row), keyLength);
-            order.appendSortKey(values, row, entry);
-            verdict(bounds.of(packed, row), keyLength).addTo(out);
-            TreeKeys.appendRow(entry, packed.data(), offset, length);
-            rows.add(entry, chunk.diffs()[row]);
+            output.flush();
         }
-        output.flush();
     }
 
     @Override

@@ -6,6 +6,8 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.KeyedTable;
@@ -16,6 +18,7 @@ import io.freshet.expr.SqlType;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,9 +38,10 @@ public final class TopKOperator extends HoldingOperator {
     private final long[] limits;
     private final boolean numbered;
     private final Sieve sieve;
-    private final PackedRows partitionKeys;
+    private final Packing packing;
     private final RowOrder order;
-    private final ChunkWriter output;
+    private final Layout layout;
+    private final Consumer<Chunk> target;
     private final WorkingMemory memory;
 
     private final KeyedTable partitions;
@@ -59,7 +63,7 @@ public final class TopKOperator extends HoldingOperator {
         this.limits = top.limits().stream().mapToLong(Long::longValue).toArray();
         this.numbered = top.numbered() && columns.live().get(inputTypes.size());
         this.sieve = new Sieve(columns.input());
-        this.partitionKeys = new PackedRows(Columns.toArray(top.partition()));
+        this.packing = new Packing(Columns.toArray(top.partition()));
         int[] stored = IntStream.of(columns.input())
                 .filter(column -> top.ties() || columns.live().get(column))
                 .toArray();
@@ -68,7 +72,8 @@ public final class TopKOperator extends HoldingOperator {
                         IntStream.of(stored), numbered ? IntStream.of(inputTypes.size()) : IntStream.empty())
                 .map(column -> columns.live().get(column) ? column : Layout.SKIP)
                 .toArray();
-        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
+        this.layout = new Layout(columns.width(), places);
+        this.target = workspace.checked(this::emit);
         this.memory = new WorkingMemory(workspace);
         this.partitions = workspace.store().table(DIRTY + 1);
         this.dirty = new Touched(partitions, DIRTY, workspace.store());
@@ -82,39 +87,47 @@ public final class TopKOperator extends HoldingOperator {
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        partitionKeys.pack(chunk);
-        partitions.makeRoom();
-        partitions.prefetch(partitionKeys.hashes(), chunk.size());
-        for (int row = 0; row < chunk.size(); row++) {
-            int partition = partitionOf(chunk, row);
-            int id = partitions.id(partition);
-            order.write(id, chunk, row, key);
-            all.add(key, chunk.diffs()[row]);
-            partitions.addWord(partition, ROWS, chunk.diffs()[row]);
-            if (partitions.word(partition, SHOWN) > 0 && inShown.seek(key) && inShown.prefix() == id) {
-                touched.add(key, 1);
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            PackedRows partitionKeys = packing.pack(chunk, scratch);
+            partitions.makeRoom();
+            partitions.prefetch(partitionKeys.hashes(), chunk.size());
+            for (int row = 0; row < chunk.size(); row++) {
+                int partition = partitionOf(chunk, partitionKeys, row);
+                int id = partitions.id(partition);
+                order.write(id, chunk, row, key);
+                all.add(key, chunk.diffs()[row]);
+                partitions.addWord(partition, ROWS, chunk.diffs()[row]);
+                if (partitions.word(partition, SHOWN) > 0 && inShown.seek(key) && inShown.prefix() == id) {
+                    touched.add(key, 1);
+                }
             }
         }
     }
 
     @Override
     public void flush() {
-        for (int partition = dirty.take(); partition != StateStore.NONE; partition = dirty.take()) {
-            boolean anyTouched = TreeKeys.seekFirst(inTouched, partitions.id(partition), key);
-            if (anyTouched || missing(partition) > 0) {
-                try (memory) {
-                    refresh(partition, anyTouched);
+        if (dirty.isEmpty()) {
+            return;
+        }
+        try (Scratch scratch = Scratch.take()) {
+            ChunkWriter output = scratch.writer(layout, target);
+            for (int partition = dirty.take(); partition != StateStore.NONE; partition = dirty.take()) {
+                boolean anyTouched = TreeKeys.seekFirst(inTouched, partitions.id(partition), key);
+                if (anyTouched || missing(partition) > 0) {
+                    try (memory) {
+                        refresh(output, partition, anyTouched);
+                    }
+                }
+                if (partitions.word(partition, ROWS) == 0) {
+                    partitions.remove(partition);
                 }
             }
-            if (partitions.word(partition, ROWS) == 0) {
-                partitions.remove(partition);
-            }
+            output.flush();
         }
-        output.flush();
     }
 
-    private int partitionOf(Chunk chunk, int row) {
+    private int partitionOf(Chunk chunk, PackedRows partitionKeys, int row) {
         int partition = partitions.findOrAdd(
                 partitionKeys.data(), partitionKeys.start(row), partitionKeys.keyLength(row), partitionKeys.hash(row));
         if (!dirty.has(partition)) {
@@ -130,9 +143,9 @@ public final class TopKOperator extends HoldingOperator {
                 - partitions.word(partition, SHOWN);
     }
 
-    private void refresh(int partition, boolean anyTouched) {
+    private void refresh(ChunkWriter output, int partition, boolean anyTouched) {
         if (!numbered) {
-            updateShown(partition);
+            updateShown(output, partition);
             return;
         }
         int id = partitions.id(partition);
@@ -145,21 +158,21 @@ public final class TopKOperator extends HoldingOperator {
         }
         long unaffected = partitions.word(partition, SHOWN) - copySuffix(id);
         RowBatch before = suffix.build();
-        updateShown(partition);
+        updateShown(output, partition);
         copySuffix(id);
-        renumber(new Places(before), new Places(suffix.build()), unaffected + 1);
+        renumber(output, new Places(before), new Places(suffix.build()), unaffected + 1);
     }
 
-    private void updateShown(int partition) {
+    private void updateShown(ChunkWriter output, int partition) {
         int id = partitions.id(partition);
         while (TreeKeys.seekFirst(inTouched, id, key)) {
             inTouched.copyKey(key);
             touched.add(key, -inTouched.count());
-            show(partition, all.count(key) - shown.count(key));
+            show(output, partition, all.count(key) - shown.count(key));
         }
         while (missing(partition) < 0 && TreeKeys.seekLast(inShown, id, key)) {
             inShown.copyKey(key);
-            show(partition, Math.max(missing(partition), -inShown.count()));
+            show(output, partition, Math.max(missing(partition), -inShown.count()));
         }
         if (TreeKeys.seekLast(inShown, id, key)) {
             inShown.copyKey(key);
@@ -169,12 +182,12 @@ public final class TopKOperator extends HoldingOperator {
         // The last shown row may have further copies, so the search starts at it rather than after it.
         for (boolean more = inAll.seek(key); more && missing(partition) > 0; more = inAll.next()) {
             inAll.copyKey(key);
-            show(partition, Math.min(missing(partition), inAll.count() - shown.count(key)));
+            show(output, partition, Math.min(missing(partition), inAll.count() - shown.count(key)));
         }
     }
 
     /** Shows more or fewer copies of the row in {@link #key}. */
-    private void show(int partition, long diff) {
+    private void show(ChunkWriter output, int partition, long diff) {
         if (diff == 0) {
             return;
         }
@@ -198,7 +211,7 @@ public final class TopKOperator extends HoldingOperator {
         return rows;
     }
 
-    private void renumber(Places before, Places after, long firstPlace) {
+    private static void renumber(ChunkWriter output, Places before, Places after, long firstPlace) {
         for (long place = firstPlace; before.present || after.present; ) {
             // Equal rows are passed all at once, since INTERSECT ALL and EXCEPT ALL may number millions of copies.
             boolean same = before.sameRow(after);

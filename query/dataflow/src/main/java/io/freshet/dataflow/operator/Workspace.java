@@ -14,9 +14,14 @@ import java.util.function.Consumer;
 public record Workspace(StateStore store, Results results, Runnable checkpoint) {
     /** A writer that passes the checkpoint with each chunk. */
     public ChunkWriter writer(Layout layout, Consumer<Chunk> target) {
-        return new ChunkWriter(layout, chunk -> {
+        return new ChunkWriter(layout, checked(target));
+    }
+
+    /** The target, behind the checkpoint. */
+    public Consumer<Chunk> checked(Consumer<Chunk> target) {
+        return chunk -> {
             checkpoint.run();
             target.accept(chunk);
-        });
+        };
     }
 }

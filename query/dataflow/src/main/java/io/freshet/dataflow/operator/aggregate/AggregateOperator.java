@@ -5,6 +5,8 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Op;
@@ -17,6 +19,7 @@ import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.SqlType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -25,11 +28,11 @@ import java.util.stream.IntStream;
  */
 public final class AggregateOperator extends HoldingOperator {
     private final Sieve sieve;
-    private final PackedRows keys;
+    private final Packing packing;
     private final Groups groups;
     private final KeyedTable table;
-    private final ChunkWriter output;
-    private final int[] groupOfRow = new int[Chunk.CAPACITY];
+    private final Layout layout;
+    private final Consumer<Chunk> target;
 
     /** The note of a group that existed is a NULL, which tells it from one that didn't, and its old results. */
     private final Touched touched;
@@ -47,30 +50,34 @@ public final class AggregateOperator extends HoldingOperator {
                         IntStream.of(liveFolds))
                 .toArray();
         this.sieve = new Sieve(columns.input());
-        this.keys = new PackedRows(Columns.toArray(aggregate.keys()));
+        this.packing = new Packing(Columns.toArray(aggregate.keys()));
         this.groups = new Groups(folds, inputTypes, workspace.store());
         this.table = groups.table();
         this.touched = new Touched(table, Groups.DIRTY, workspace.store());
-        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
+        this.layout = new Layout(columns.width(), places);
+        this.target = workspace.checked(this::emit);
     }
 
     @Override
     public void accept(Chunk changes) {
-        Chunk chunk = sieve.apply(changes);
-        if (chunk.size() == 0) {
-            return;
-        }
-        keys.pack(chunk);
-        table.makeRoom();
-        table.prefetch(keys.hashes(), chunk.size());
-        for (int row = 0; row < chunk.size(); row++) {
-            int group = table.findOrAdd(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
-            if (!touched.has(group)) {
-                touch(group);
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(changes, scratch);
+            if (chunk.size() == 0) {
+                return;
             }
-            groupOfRow[row] = group;
+            PackedRows keys = packing.pack(chunk, scratch);
+            int[] groupOfRow = scratch.entries;
+            table.makeRoom();
+            table.prefetch(keys.hashes(), chunk.size());
+            for (int row = 0; row < chunk.size(); row++) {
+                int group = table.findOrAdd(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
+                if (!touched.has(group)) {
+                    touch(group);
+                }
+                groupOfRow[row] = group;
+            }
+            groups.add(groupOfRow, chunk);
         }
-        groups.add(groupOfRow, chunk);
     }
 
     @Override
@@ -78,10 +85,13 @@ public final class AggregateOperator extends HoldingOperator {
         if (touched.isEmpty()) {
             return;
         }
-        for (int group = touched.take(); group != StateStore.NONE; group = touched.take()) {
-            settle(group, touched.noteData(), touched.noteStart() + 1, touched.noteEnd());
+        try (Scratch scratch = Scratch.take()) {
+            ChunkWriter output = scratch.writer(layout, target);
+            for (int group = touched.take(); group != StateStore.NONE; group = touched.take()) {
+                settle(output, group, touched.noteData(), touched.noteStart() + 1, touched.noteEnd());
+            }
+            output.flush();
         }
-        output.flush();
     }
 
     private void touch(int group) {
@@ -91,7 +101,7 @@ public final class AggregateOperator extends HoldingOperator {
         touched.add(group);
     }
 
-    private void settle(int group, byte[] oldResults, int oldStart, int oldEnd) {
+    private void settle(ChunkWriter output, int group, byte[] oldResults, int oldStart, int oldEnd) {
         boolean existed = oldStart <= oldEnd;
         boolean exists = table.word(group, Groups.ROWS) != 0;
         if (exists) {
@@ -101,15 +111,15 @@ public final class AggregateOperator extends HoldingOperator {
                 && exists
                 && Arrays.equals(oldResults, oldStart, oldEnd, newResults.data(), 0, newResults.length());
         if (existed && !unchanged) {
-            write(group, -1, oldResults, oldStart, oldEnd);
+            write(output, group, -1, oldResults, oldStart, oldEnd);
         }
         if (exists && !unchanged) {
-            write(group, 1, newResults.data(), 0, newResults.length());
+            write(output, group, 1, newResults.data(), 0, newResults.length());
         }
         groups.removeIfEmpty(group);
     }
 
-    private void write(int group, long diff, byte[] results, int start, int end) {
+    private void write(ChunkWriter output, int group, long diff, byte[] results, int start, int end) {
         RowBuilder row = output.addRow(diff);
         table.appendKey(group, row);
         row.addEncoded(results, start, end - start);

@@ -6,6 +6,8 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Band;
 import io.freshet.dataflow.graph.JoinKey;
@@ -134,7 +136,7 @@ public final class BandJoinOperator extends Operator {
         private final int[] keyColumns;
         private final int[] places;
         private final Sieve sieve;
-        private final PackedRows packed;
+        private final Packing packing;
 
         Side(Node join, int side, Columns columns) {
             int first = side == 0 ? 0 : join.input().width();
@@ -149,7 +151,7 @@ public final class BandJoinOperator extends Operator {
                     .toArray();
             this.places = IntStream.of(live).map(column -> first + column).toArray();
             this.sieve = new Sieve(columns.read().get(side).stream().toArray());
-            this.packed = new PackedRows(
+            this.packing = new Packing(
                     Stream.of(keyColumns, hasPoints ? new int[] {band.point()} : new int[0], live)
                             .flatMapToInt(IntStream::of)
                             .toArray(),
@@ -158,22 +160,24 @@ public final class BandJoinOperator extends Operator {
 
         @Override
         public void accept(Chunk changes) {
-            Chunk chunk = sieve.apply(changes);
-            packed.pack(chunk);
-            if (hasPoints) {
-                points.prefetch(packed, chunk.size());
-            }
-            for (int row = 0; row < chunk.size(); row++) {
-                if (!keyCanMatch(chunk, row)) {
-                    continue;
-                }
+            try (Scratch scratch = Scratch.take()) {
+                Chunk chunk = sieve.apply(changes, scratch);
+                PackedRows packed = packing.pack(chunk, scratch);
                 if (hasPoints) {
-                    pointChanged(chunk, packed, row);
-                } else {
-                    intervalChanged(chunk, packed, row);
+                    points.prefetch(packed, chunk.size());
                 }
+                for (int row = 0; row < chunk.size(); row++) {
+                    if (!keyCanMatch(chunk, row)) {
+                        continue;
+                    }
+                    if (hasPoints) {
+                        pointChanged(chunk, packed, row);
+                    } else {
+                        intervalChanged(chunk, packed, row);
+                    }
+                }
+                output.flush();
             }
-            output.flush();
         }
 
         private boolean keyCanMatch(Chunk chunk, int row) {

@@ -5,6 +5,8 @@ import static io.freshet.dataflow.state.StateStore.NONE;
 import io.freshet.core.Hashing;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
@@ -27,7 +29,7 @@ final class SetFixpoint extends FixpointOperator {
     private static final int SHOWN_ROUND = 1;
     private static final int ROW_AT = 2 * Integer.BYTES;
 
-    private final PackedRows rows;
+    private final Packing packing;
     private final KeyedTable facts;
     private final Blobs shownRows;
     /** Each key is a fact's id, a round, and the row as it was written in that derivation. */
@@ -42,7 +44,7 @@ final class SetFixpoint extends FixpointOperator {
     SetFixpoint(Op.Fixpoint fixpoint, Workspace workspace) {
         super(fixpoint, workspace);
         IntStream canonical = IntStream.rangeClosed(width + 1, 2 * width);
-        this.rows = new PackedRows(
+        this.packing = new Packing(
                 IntStream.concat(canonical, IntStream.range(0, width)).toArray(), width);
         this.facts = workspace.store().table(2);
         this.shownRows = facts.blobs(SHOWN);
@@ -52,19 +54,21 @@ final class SetFixpoint extends FixpointOperator {
 
     @Override
     public void accept(Chunk changes) {
-        rows.pack(changes);
-        if (!settling) {
-            facts.makeRoom();
-        }
-        for (int row = 0; row < changes.size(); row++) {
-            int round = (int) changes.vector(width).word(row);
-            int start = rows.start(row);
-            int keyLength = rows.keyLength(row);
-            int fact = facts.findOrAdd(rows.data(), start, keyLength, rows.hash(row));
-            TreeKeys.appendInt(TreeKeys.start(key, facts.id(fact)), round);
-            key.addElements(ROW_AT, rows.data(), start + keyLength, rows.length(row) - keyLength);
-            derivations.add(key, changes.diffs()[row]);
-            schedule(round, rows.data(), start, keyLength, 1);
+        try (Scratch scratch = Scratch.take()) {
+            PackedRows rows = packing.pack(changes, scratch);
+            if (!settling) {
+                facts.makeRoom();
+            }
+            for (int row = 0; row < changes.size(); row++) {
+                int round = (int) changes.vector(width).word(row);
+                int start = rows.start(row);
+                int keyLength = rows.keyLength(row);
+                int fact = facts.findOrAdd(rows.data(), start, keyLength, rows.hash(row));
+                TreeKeys.appendInt(TreeKeys.start(key, facts.id(fact)), round);
+                key.addElements(ROW_AT, rows.data(), start + keyLength, rows.length(row) - keyLength);
+                derivations.add(key, changes.diffs()[row]);
+                schedule(round, rows.data(), start, keyLength, 1);
+            }
         }
     }
 

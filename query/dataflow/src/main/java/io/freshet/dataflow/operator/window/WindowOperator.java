@@ -5,6 +5,8 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.graph.WindowFunction;
@@ -44,7 +46,7 @@ public final class WindowOperator extends HoldingOperator {
     private final Shape shape;
     private final Functions functions;
     private final Sieve sieve;
-    private final PackedRows partitionKeys;
+    private final Packing packing;
     private final RowOrder order;
     private final ChunkWriter output;
     private final WorkingMemory memory;
@@ -67,7 +69,7 @@ public final class WindowOperator extends HoldingOperator {
         this.memory = new WorkingMemory(workspace);
         this.functions = new Functions(window.functions(), types, workspace.store(), memory);
         this.sieve = new Sieve(stored);
-        this.partitionKeys = new PackedRows(Columns.toArray(window.partition()));
+        this.packing = new Packing(Columns.toArray(window.partition()));
         this.order = new RowOrder(types, stored, window.partition(), window.order(), window.ties());
         int[] places = IntStream.concat(IntStream.of(stored), IntStream.range(types.size(), columns.width()))
                 .map(column -> columns.live().get(column) ? column : Layout.SKIP)
@@ -84,20 +86,25 @@ public final class WindowOperator extends HoldingOperator {
 
     @Override
     public void accept(Chunk input) {
-        Chunk chunk = sieve.apply(input);
-        partitionKeys.pack(chunk);
-        partitions.makeRoom();
-        for (int i = 0; i < chunk.size(); i++) {
-            if (shape.lacksOrder(chunk, i)) {
-                continue;
+        try (Scratch scratch = Scratch.take()) {
+            Chunk chunk = sieve.apply(input, scratch);
+            PackedRows partitionKeys = packing.pack(chunk, scratch);
+            partitions.makeRoom();
+            for (int i = 0; i < chunk.size(); i++) {
+                if (shape.lacksOrder(chunk, i)) {
+                    continue;
+                }
+                int partition = partitions.findOrAdd(
+                        partitionKeys.data(),
+                        partitionKeys.start(i),
+                        partitionKeys.keyLength(i),
+                        partitionKeys.hash(i));
+                if (partitions.addWord(partition, CHANGES, 1) == 1) {
+                    dirty.add(partition);
+                }
+                order.write(partitions.id(partition), chunk, i, key);
+                pending.add(key, chunk.diffs()[i]);
             }
-            int partition = partitions.findOrAdd(
-                    partitionKeys.data(), partitionKeys.start(i), partitionKeys.keyLength(i), partitionKeys.hash(i));
-            if (partitions.addWord(partition, CHANGES, 1) == 1) {
-                dirty.add(partition);
-            }
-            order.write(partitions.id(partition), chunk, i, key);
-            pending.add(key, chunk.diffs()[i]);
         }
     }
 
