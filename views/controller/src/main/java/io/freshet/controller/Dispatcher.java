@@ -11,6 +11,8 @@ import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.PackedViews;
 import io.freshet.controller.protocol.Work;
 import io.freshet.plan.Catalog;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +32,15 @@ final class Dispatcher {
     private final Workers workers;
     private final Succession succession;
     private final SavedRuns saved;
-    private final LongSupplier epoch;
+    private final Supplier<ClusterConfig> config;
     private final Set<Session> sessions = new LinkedHashSet<>();
     /** The definitions that one round of orders needs, by the views of a run. */
     private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
-    Dispatcher(Workers workers, Succession succession, SavedRuns saved, LongSupplier epoch) {
+    Dispatcher(Workers workers, Succession succession, SavedRuns saved, Supplier<ClusterConfig> config) {
         this.saved = saved;
         this.succession = succession;
-        this.epoch = epoch;
+        this.config = config;
         this.workers = workers;
     }
 
@@ -64,9 +66,19 @@ final class Dispatcher {
             }
         }
         Set<Long> groupIds = groups.stream().map(Group::id).collect(Collectors.toSet());
+        Map<String, Integer> atWork = new HashMap<>();
+        Map<String, String> machines = new HashMap<>();
+        Set<String> withDuties = duties.keySet().stream().map(WorkerId::name).collect(Collectors.toSet());
+        for (NodeSpec node : config.get().nodes()) {
+            if (withDuties.contains(node.name())) {
+                machines.put(node.name(), node.machine());
+                atWork.merge(node.machine(), 1, Integer::sum);
+            }
+        }
         for (Session session : sessions) {
             if (session.worker != null && session.link.isWritable()) {
                 session.order(
+                        atWork.getOrDefault(machines.get(session.worker.name()), 0),
                         duties.getOrDefault(session.worker, List.of()),
                         saved.useless(session.worker, groupIds),
                         catalog);
@@ -96,6 +108,7 @@ final class Dispatcher {
         private @Nullable WorkerId worker;
         private @Nullable List<Work.Standing> ordered;
         private List<SavedRange.Id> discarded = List.of();
+        private int toldAtWork;
 
         Session(Link<Work.Orders> link) {
             this.link = link;
@@ -121,9 +134,9 @@ final class Dispatcher {
             }
         }
 
-        void order(List<Duty> duties, List<SavedRange.Id> useless, Catalog catalog) {
+        void order(int atWork, List<Duty> duties, List<SavedRange.Id> useless, Catalog catalog) {
             List<Work.Standing> standings = duties.stream().map(Duty::standing).toList();
-            if (standings.equals(ordered) && useless.equals(discarded)) {
+            if (standings.equals(ordered) && useless.equals(discarded) && atWork == toldAtWork) {
                 return;
             }
             List<Work.Build> builds = new ArrayList<>();
@@ -136,7 +149,8 @@ final class Dispatcher {
             standings.forEach(standing -> built.add(standing.run()));
             ordered = standings;
             discarded = useless;
-            link.send(new Work.Orders(epoch.getAsLong(), builds, standings, useless));
+            toldAtWork = atWork;
+            link.send(new Work.Orders(config.get().epoch(), builds, standings, useless, atWork));
         }
     }
 }

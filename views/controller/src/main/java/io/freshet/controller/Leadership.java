@@ -127,8 +127,7 @@ final class Leadership {
         desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        dispatcher = new Dispatcher(
-                workers, succession, planner.saved(), () -> env.config().epoch());
+        dispatcher = new Dispatcher(workers, succession, planner.saved(), env::config);
         watchers = new Watchers(env, state, finder, clock);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);

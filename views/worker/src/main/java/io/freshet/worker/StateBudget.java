@@ -2,6 +2,7 @@ package io.freshet.worker;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.runtime.config.NodeSpec;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,8 +20,16 @@ final class StateBudget {
     private final AtomicLong total = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
+    private volatile long spillLine;
+
     StateBudget(long limitBytes) {
         this.limitBytes = limitBytes;
+        this.spillLine = spillLineOf(limitBytes);
+    }
+
+    /** While more of its machine's workers are at work than its memory was planned for, each spills sooner. */
+    void shareAmong(int workers) {
+        spillLine = spillLineOf(limitBytes) * NodeSpec.WORKERS_AT_WORK / Math.max(workers, NodeSpec.WORKERS_AT_WORK);
     }
 
     /** Where spilling starts under a limit. State goes on growing while it is moved. */
@@ -62,7 +71,7 @@ final class StateBudget {
         }
 
         long roomBytes() {
-            long line = spillLineOf(limitBytes);
+            long line = spillLine;
             return Math.max(line / Math.max(1, shares.size()), line - (total.get() - bytes));
         }
 

@@ -93,6 +93,7 @@ public final class WorkerNode implements Node {
     }
 
     private void obey(Work.Orders orders) {
+        budget.shareAmong(orders.atWork());
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
                     build.run().id(),

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.SqlException;
@@ -7,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class StateBudgetTest {
     private static final long MB = 1 << 20;
+
+    @Test
+    void workersBeyondThePlanShareItsMemory() {
+        StateBudget budget = new StateBudget(90 * MB);
+        StateBudget.Share share = budget.open();
+        budget.shareAmong(1);
+        assertThat(share.roomBytes()).isEqualTo(60 * MB);
+        budget.shareAmong(6);
+        assertThat(share.roomBytes()).isEqualTo(20 * MB);
+    }
 
     @Test
     void onlyTheBiggestRangeStopsAndItsMemoryIsThenFree() {

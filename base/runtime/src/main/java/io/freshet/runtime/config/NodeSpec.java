@@ -30,8 +30,11 @@ public record NodeSpec(
         @JsonInclude(Include.NON_EMPTY) String zone,
         @JsonInclude(Include.NON_DEFAULT) long joined,
         @JsonInclude(Include.NON_DEFAULT) boolean draining) {
-    /** Of one machine's workers, so many get work and its memory. Each can use all its cores, so the others only stand by. */
-    public static final int WORKERS_AT_WORK = 6;
+    /**
+     * Of one machine's workers, so many get work and its memory: enough to keep a group and its standby apart. Each can use all its
+     * cores, so more would only repeat the compiling, the input and the garbage. The others stand by.
+     */
+    public static final int WORKERS_AT_WORK = 2;
 
     /** Checks what a hand-written cluster file can get wrong. */
     public NodeSpec {

@@ -144,7 +144,8 @@ final class Spiller {
     }
 
     void relieveBetweenPasses() {
-        calls += CALLS_BETWEEN_REVIEWS / 8;
+        // Only a review finds the next structure to move, so without one this would seem to be done.
+        calls += untidy ? CALLS_BETWEEN_REVIEWS : CALLS_BETWEEN_REVIEWS / 8;
         relieve();
         untidy = false;
         for (Hashed structure : hashed) {
@@ -162,7 +163,6 @@ final class Spiller {
 
     boolean tidy() {
         if (untidy) {
-            calls = CALLS_BETWEEN_REVIEWS;
             relieveBetweenPasses();
         }
         return untidy;

@@ -29,6 +29,8 @@ final class MemoryPlan {
     /** A few nodes may all fill their heaps at once, where two dozen never do. */
     private static final double HEAPS_PART_OF_MEMORY = 0.8;
 
+    private static final int WORKERS_OF_A_WHOLE_CLAIM = 6;
+
     private record Claim(double needMb, double share) {}
 
     private MemoryPlan() {}
@@ -40,12 +42,14 @@ final class MemoryPlan {
                 ? (machine.memoryMb() - (machine.isSmall() ? SMALL_JVM_MB : JVM_MB) * neighbours.size())
                         / HEAP_WITH_TABLES
                 : machine.memoryMb() * HEAPS_PART_OF_MEMORY;
+        long workers =
+                neighbours.stream().filter(each -> each.role() == Role.WORKER).count();
         List<Claim> all = atWork(node, config).stream()
-                .map(each -> claimOf(each.role(), config))
+                .map(each -> claimOf(each.role(), config, workers))
                 .toList();
         double needs = all.stream().mapToDouble(Claim::needMb).sum();
         double shares = all.stream().mapToDouble(Claim::share).sum();
-        Claim own = claimOf(node.role(), config);
+        Claim own = claimOf(node.role(), config, workers);
         double heapMb = own.needMb * Math.min(1, memoryMb / needs) + Math.max(0, memoryMb - needs) * own.share / shares;
         return Math.clamp((long) heapMb, MIN_HEAP_MB, MAX_HEAP_MB);
     }
@@ -66,7 +70,7 @@ final class MemoryPlan {
                 .toList();
     }
 
-    private static Claim claimOf(Role role, ClusterConfig config) {
+    private static Claim claimOf(Role role, ClusterConfig config, long workers) {
         return switch (role) {
             case SOURCE, REPLICA -> new Claim(200, 3);
             case STORE -> new Claim(450, 3);
@@ -74,10 +78,9 @@ final class MemoryPlan {
             case CAPTURE -> config.sources().isEmpty() ? new Claim(1000, 15) : new Claim(MIN_HEAP_MB, 2);
             case WORKER -> {
                 // Where a machine has only some of the nodes, its few workers can't be given half of it.
-                int workers = config.runsInOneFolder()
-                        ? Math.min(config.names(Role.WORKER).size(), NodeSpec.WORKERS_AT_WORK)
-                        : NodeSpec.WORKERS_AT_WORK;
-                yield new Claim(7000.0 / workers, 50.0 / workers);
+                double part = config.runsInOneFolder() ? 1 : Math.min(1, (double) workers / WORKERS_OF_A_WHOLE_CLAIM);
+                double each = part / Math.min(workers, NodeSpec.WORKERS_AT_WORK);
+                yield new Claim(7000 * each, 50 * each);
             }
             case CONTROLLER, TOOL -> new Claim(MIN_HEAP_MB, 1);
         };

@@ -48,7 +48,7 @@ class LayoutTest {
         for (Machine machine : List.of(SMALL, BIG)) {
             ClusterConfig config =
                     ClusterConfig.of(Layout.suiting(machine, null, null, null).nodes());
-            long total = config.nodes().stream()
+            long total = MemoryPlan.atWork(config.node("worker-1"), config).stream()
                     .mapToLong(node -> MemoryPlan.heapMb(node, config, machine))
                     .sum();
             assertThat(total).isLessThan(machine.memoryMb() * 105 / 100);

@@ -184,7 +184,12 @@ final class Rebalancer {
 
         private List<Seat> choose(int ranges) {
             return factory.seating()
-                    .choose(ranges, primary, others, copies - group.members().size());
+                    .choose(
+                            ranges,
+                            sizing.demand(group.id()).weightOver(ranges),
+                            primary,
+                            others,
+                            copies - group.members().size());
         }
 
         private Optional<Move> move(Reason reason, List<Seat> to) {

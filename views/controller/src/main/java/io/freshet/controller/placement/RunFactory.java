@@ -90,8 +90,10 @@ final class RunFactory {
                         runsOfGroup.computeIfAbsent(shortage.group(), _ -> new ArrayList<>(shortage.existing()));
                 boolean primary = runs.stream().noneMatch(Run::primary);
                 if (runs.size() < copies && (primary || copy > 0)) {
-                    List<Seat> seats = seating.choose(
-                            sizing.ranges(shortage.group()), primary, footprint(runs), copies - runs.size() - 1);
+                    int ranges = sizing.ranges(shortage.group());
+                    double weight = sizing.demand(shortage.group()).weightOver(ranges);
+                    List<Seat> seats =
+                            seating.choose(ranges, weight, primary, footprint(runs), copies - runs.size() - 1);
                     if (!seats.isEmpty()) {
                         runs.add(place(shortage.group(), shortage.views(), shortage.start(), seats, primary, Run.NONE));
                         started.add(runs.getLast());

@@ -83,10 +83,11 @@ final class Seating {
     /**
      * Workers for so many ranges, or fewer if more would bring the run nearer to the other copies' machines.
      *
+     * @param weight what each range will add to its worker
      * @param others what the group's other copies depend on
      * @param copiesToCome how many copies will be placed after this one, and need room
      */
-    List<Seat> choose(int ranges, boolean primary, Footprint others, int copiesToCome) {
+    List<Seat> choose(int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
         Map<Overlap, List<Seat>> byOverlap = new HashMap<>();
         open.forEach(seat -> byOverlap
                 .computeIfAbsent(others.overlap(seat), _ -> new ArrayList<>())
@@ -94,7 +95,7 @@ final class Seating {
         List<Seat> pool = new ArrayList<>();
         for (Overlap overlap : List.of(Overlap.NONE, Overlap.ZONE, Overlap.MACHINE)) {
             if (overlap == Overlap.MACHINE ? pool.isEmpty() : pool.size() < ranges * (1 + copiesToCome)) {
-                pool.addAll(bestFirst(byOverlap.getOrDefault(overlap, List.of()), primary));
+                pool.addAll(bestFirst(byOverlap.getOrDefault(overlap, List.of()), weight, primary));
             }
         }
         int wanted = Math.min(ranges, pool.size() - Math.min(copiesToCome, Math.max(pool.size() - 1, 0)));
@@ -102,12 +103,12 @@ final class Seating {
     }
 
     /** A run has several ranges because one machine is too small for it, so the machines take turns. */
-    private List<Seat> bestFirst(List<Seat> some, boolean primary) {
+    private List<Seat> bestFirst(List<Seat> some, double weight, boolean primary) {
         Map<String, Double> loads = new HashMap<>();
         Set<String> staffed = new HashSet<>();
         machines.forEach((machine, workers) -> {
             loads.put(machine, totalLoad(workers));
-            if (isFullyStaffed(workers)) {
+            if (isFullyStaffed(workers, weight)) {
                 staffed.add(machine);
             }
         });
@@ -123,11 +124,12 @@ final class Seating {
         return sorted;
     }
 
-    /** Whether as many of a machine's workers are at work as its memory is planned for, and one of them can take more. */
-    private static boolean isFullyStaffed(List<Seat> machine) {
-        List<Seat> atWork = machine.stream().filter(seat -> seat.ranges > 0).toList();
-        return atWork.size() >= NodeSpec.WORKERS_AT_WORK
-                && atWork.stream().anyMatch(seat -> !seat.capacity.isBusyWith(seat.load));
+    /** Whether as many of a machine's workers as its memory is planned for are at work, and can take so much more. */
+    private static boolean isFullyStaffed(List<Seat> machine, double weight) {
+        return machine.stream()
+                        .filter(seat -> seat.ranges > 0 && !seat.capacity.isBusyWith(seat.load + weight))
+                        .count()
+                >= NodeSpec.WORKERS_AT_WORK;
     }
 
     private double competition(Seat seat) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's session with the controller's leader: reports go up, and orders come down. */
 public final class Work {
     public static final Protocol<Report, Orders> PROTOCOL =
-            Protocol.of("controller/work", 4, Report.class, Orders.class);
+            Protocol.of("controller/work", 5, Report.class, Orders.class);
     /** How often a range measures its load. */
     public static final Duration LOAD_PERIOD = Duration.ofSeconds(1);
 
@@ -41,8 +41,9 @@ public final class Work {
      * @param start the runs that are new to this worker
      * @param keep every run that this worker should have; it stops the others
      * @param discard checkpoints to delete
+     * @param atWork how many workers of its machine have runs
      */
-    public record Orders(long epoch, List<Build> start, List<Standing> keep, List<SavedRange.Id> discard) {}
+    public record Orders(long epoch, List<Build> start, List<Standing> keep, List<SavedRange.Id> discard, int atWork) {}
 
     /** A run, with the definitions of its views and of every view that they read. */
     public record Build(Run run, PackedViews definitions) {}

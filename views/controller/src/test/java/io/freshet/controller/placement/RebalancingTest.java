@@ -240,8 +240,23 @@ class RebalancingTest {
     }
 
     @Test
+    void workersThatStandByTakeWorkFromBusyOnes() {
+        addMachines(1, 20, 1);
+        IntStream.range(0, 6).forEach(source -> cluster.createView(10 + source, source));
+        cluster.run(2 * TICKS_A_SECOND);
+        assertThat(atWork()).hasSize(NodeSpec.WORKERS_AT_WORK);
+        IntStream.range(0, 6).forEach(source -> cluster.cores.put(10L + source, 0.25));
+        runSeconds(240);
+        assertThat(cluster.placement.runs().stream()
+                        .collect(Collectors.groupingBy(Run::workers, Collectors.counting()))
+                        .values())
+                .allMatch(runs -> runs <= 3);
+        assertAtRest();
+    }
+
+    @Test
     void busyGroupsThatShareAWorkerAreMovedApart() {
-        addMachines(1, 4, 1);
+        addMachines(4, 1, 1);
         IntStream.range(0, 6).forEach(source -> cluster.createView(10 + source, source));
         cluster.run(2 * TICKS_A_SECOND);
         WorkerId crowded = cluster.alive.getFirst();
