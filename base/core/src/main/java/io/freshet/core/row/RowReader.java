@@ -83,8 +83,14 @@ public final class RowReader {
 
     /** Adds the given columns of this row to {@code out}, in the given order. */
     public RowBuilder project(int[] kept, RowBuilder out) {
-        for (int column : kept) {
-            out.addEncoded(data, start(column), end(column) - start(column));
+        for (int next = 0; next < kept.length; ) {
+            int first = kept[next++];
+            int last = first;
+            // Neighbours are copied together.
+            while (next < kept.length && kept[next] == last + 1) {
+                last = kept[next++];
+            }
+            out.addEncoded(data, start(first), end(last) - start(first));
         }
         return out;
     }

@@ -22,12 +22,19 @@ import java.util.stream.IntStream;
  * reaches another that reads this index too, that one has already seen the chunk, and no pair is counted twice.
  */
 public final class IndexOperator extends Operator {
-    /** Stored changes, with their encoded keys and what each did to the set of keys. */
+    /** Stored changes, with their encoded keys and what each did to the set of keys, if a {@link KeyWatcher} asked. */
     record Update(Chunk chunk, PackedRows keys, KeyChange[] keyChanges) {}
 
     @FunctionalInterface
     interface Listener {
         void changed(Update update);
+    }
+
+    /** A join that must know when some keys come and go. Finding that out takes a search. */
+    @FunctionalInterface
+    interface KeyWatcher {
+        /** Asked before a chunk is stored. The answer must be the same for all its rows that have this key. */
+        boolean watches(PackedRows keys, int row);
     }
 
     private final RowIndex rows;
@@ -39,6 +46,7 @@ public final class IndexOperator extends Operator {
     private final Sieve sieve;
     private final Packing packing;
     private final List<Listener> listeners = new ArrayList<>();
+    private final List<KeyWatcher> watchers = new ArrayList<>();
 
     /** {@code isUnique} is a hint that a key has one row at most, between steps. */
     public IndexOperator(Op.Index index, boolean isUnique, Columns columns, Workspace workspace) {
@@ -61,13 +69,8 @@ public final class IndexOperator extends Operator {
                 return;
             }
             PackedRows packed = packing.pack(chunk, scratch);
-            boolean[] unmatchable = findUnmatchable(chunk);
-            KeyChange[] keyChanges = new KeyChange[chunk.size()];
             rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
-            for (int row = 0; row < chunk.size(); row++) {
-                keyChanges[row] = unmatchable[row] ? KeyChange.NEITHER : store(packed, row, chunk.diffs()[row]);
-            }
-            Update update = new Update(chunk, packed, keyChanges);
+            Update update = new Update(chunk, packed, store(chunk, packed, scratch));
             for (int i = listeners.size() - 1; i >= 0; i--) {
                 listeners.get(i).changed(update);
             }
@@ -80,6 +83,10 @@ public final class IndexOperator extends Operator {
         if (isUnique && listeners.size() > 1) {
             rows.expectRepeatedSearches();
         }
+    }
+
+    void watchKeys(KeyWatcher watcher) {
+        watchers.add(watcher);
     }
 
     RowIndex rows() {
@@ -99,9 +106,43 @@ public final class IndexOperator extends Operator {
                         .toArray());
     }
 
-    private KeyChange store(PackedRows packed, int row, long diff) {
-        return rows.add(
-                packed.data(), packed.start(row), packed.keyLength(row), packed.length(row), packed.hash(row), diff);
+    private KeyChange[] store(Chunk chunk, PackedRows packed, Scratch scratch) {
+        boolean[] unmatchable = findUnmatchable(chunk);
+        boolean[] watched = findWatched(packed, unmatchable, scratch.hashes);
+        KeyChange[] changes = new KeyChange[chunk.size()];
+        byte[] data = packed.data();
+        for (int row = 0; row < chunk.size(); row++) {
+            long diff = chunk.diffs()[row];
+            changes[row] = KeyChange.NEITHER;
+            if (watched[row]) {
+                changes[row] = rows.add(
+                        data, packed.start(row), packed.keyLength(row), packed.length(row), packed.hash(row), diff);
+            } else if (!unmatchable[row]) {
+                rows.addBlindly(
+                        data, packed.start(row), packed.keyLength(row), packed.length(row), packed.hash(row), diff);
+            }
+        }
+        return changes;
+    }
+
+    private boolean[] findWatched(PackedRows packed, boolean[] unmatchable, long[] hashes) {
+        int size = unmatchable.length;
+        boolean[] watched = new boolean[size];
+        if (watchers.isEmpty()) {
+            return watched;
+        }
+        for (KeyWatcher watcher : watchers) {
+            for (int row = 0; row < size; row++) {
+                watched[row] = watched[row] || (!unmatchable[row] && watcher.watches(packed, row));
+            }
+        }
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            hashes[count] = packed.hashes()[row];
+            count += watched[row] ? 1 : 0;
+        }
+        rows.prefetch(hashes, count);
+        return watched;
     }
 
     /** A NULL that can't match is stored on neither side, so a search for it finds nothing. */

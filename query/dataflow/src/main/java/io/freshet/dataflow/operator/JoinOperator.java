@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With P the set of R's keys, a semi join is L ⋈ P, an anti join is L − L ⋈ P, and a left join is the inner join plus
  * the anti join padded with NULLs. A key enters P at once, so that a fill needn't take back its output. It leaves P only
- * when the step is flushed, so that replacing a key's only row doesn't touch the left rows at all.
+ * when the step is flushed, so that replacing a key's only row doesn't touch the left rows at all. A key that
+ * has no left rows may come and go unnoticed.
  */
 public final class JoinOperator extends HoldingOperator {
     private final JoinKind kind;
@@ -64,7 +65,7 @@ public final class JoinOperator extends HoldingOperator {
         this.leaving = workspace.store().tally();
         this.nullRow = nullRow(width - leftWidth);
         if (kind != JoinKind.INNER) {
-            right.reportKeyChanges();
+            rightIndex.watchKeys((keys, row) -> !isStopped() && (left.mayHave(keys.hash(row)) || isLeaving(keys, row)));
         }
         leftIndex.listen(update -> unlessStopped(() -> leftChanged(update)));
         rightIndex.listen(update -> unlessStopped(() -> rightChanged(update)));

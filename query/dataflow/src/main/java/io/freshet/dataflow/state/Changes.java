@@ -28,6 +28,11 @@ abstract sealed class Changes implements Tape.Part permits SortedChanges, Hashed
     /** Hints that strings which start with these hashes are about to be added or, with {@code sought}, searched for. */
     void prefetch(long[] hashes, int count, boolean sought) {}
 
+    /** False only if no string starts with this hash. */
+    boolean mayHave(int hash) {
+        return true;
+    }
+
     final long bytes() {
         return memory.bytes();
     }

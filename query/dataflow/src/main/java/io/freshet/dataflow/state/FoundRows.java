@@ -33,7 +33,7 @@ final class FoundRows {
     LongArrayList unknownAmong(long[] hashes, int count) {
         unknown.clear();
         for (int i = 0; i < count; i++) {
-            if (!rows.hasHash((int) hashes[i])) {
+            if (!rows.mayHave((int) hashes[i])) {
                 unknown.add(hashes[i]);
             }
         }

@@ -121,6 +121,11 @@ final class HashedChanges extends Changes {
     }
 
     @Override
+    boolean mayHave(int hash) {
+        return mayHave(buckets[bucketOf(hash)], hash);
+    }
+
+    @Override
     public void transfer(Tape tape) {
         tree.transfer(tape);
         arena.transfer(tape);
@@ -277,7 +282,7 @@ final class HashedChanges extends Changes {
 
         @Override
         boolean mayHave(int hash) {
-            return HashedChanges.mayHave(buckets[bucketOf(hash)], hash);
+            return HashedChanges.this.mayHave(hash);
         }
 
         @Override

@@ -117,8 +117,8 @@ final class PagedIndex implements RowIndex, Tape.Part {
         return entry;
     }
 
-    /** Whether any key has this hash. */
-    boolean hasHash(int hash) {
+    @Override
+    public boolean mayHave(int hash) {
         return heads.hasHash(hash);
     }
 

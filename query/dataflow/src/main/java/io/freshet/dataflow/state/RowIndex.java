@@ -20,13 +20,18 @@ public interface RowIndex {
     /** Hints that rows with these keys' hashes are about to be added. Row i lies from {@code starts[i]} to {@code starts[i + 1]}. */
     void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count);
 
-    /** Without this, an index on disk may say {@link KeyChange#NEITHER} of every change, which saves it a search. */
-    default void reportKeyChanges() {}
-
     /** Hints that a key seldom has more than one row, and is often sought several times in a pass. */
     default void expectRepeatedSearches() {}
 
     KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff);
+
+    /** The same without saying what that did, which saves an index on disk a search. */
+    default void addBlindly(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
+        add(row, offset, keyLength, rowLength, keyHash, diff);
+    }
+
+    /** False only if no key has this hash. It reads no file. */
+    boolean mayHave(int hash);
 
     default boolean has(byte[] key, int offset, int length, int hash) {
         return first(key, offset, length, hash) != StateStore.NONE;

@@ -113,6 +113,15 @@ final class SpillingBag implements RankedBag, Tape.Part {
         }
     }
 
+    /** False only if no string starts with this hash. */
+    boolean mayHave(int hash) {
+        boolean may = top.mayHave(hash) || (frozen != null && frozen.mayHave(hash));
+        for (int i = 0; !may && i < files.all().size(); i++) {
+            may = files.all().get(i).file().filter().mayHave(hash);
+        }
+        return may;
+    }
+
     /** Lets go of the layers that have been replaced, which an idle cursor would keep in memory. None may be in use. */
     void releaseOldLayers() {
         if (releasedShape != shape) {

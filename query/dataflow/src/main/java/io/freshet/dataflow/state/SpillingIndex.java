@@ -25,7 +25,6 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private boolean keepsFound;
     private int openSearches;
     private boolean moving;
-    private boolean reportsKeys;
 
     SpillingIndex(HeapStore store, Spiller spiller) {
         this.memory = store.subtotal();
@@ -34,11 +33,6 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
         this.found = new FoundRows(store);
         spiller.add(this);
-    }
-
-    @Override
-    public void reportKeyChanges() {
-        reportsKeys = true;
     }
 
     @Override
@@ -62,7 +56,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         // It comes before each batch of changes, when nobody holds an entry.
         if (moving) {
             move(ROWS_MOVED_PER_ROW * count);
-            bag.prefetch(keyHashes, count, reportsKeys);
+            bag.prefetch(keyHashes, count, false);
         }
         hashed.prefetchRows(keyHashes, rows, starts, count);
     }
@@ -73,11 +67,29 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
             return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
         }
         openSearches = 0;
-        found.forget();
-        KeyChange change =
-                reportsKeys ? keyChange(row, offset, keyLength, rowLength, keyHash, diff) : KeyChange.NEITHER;
-        bag.add(KeySearch.encode(entry, keyHash, row, offset, rowLength), diff);
+        KeyChange change = keyChange(row, offset, keyLength, rowLength, keyHash, diff);
+        addToBag(row, offset, rowLength, keyHash, diff);
         return change;
+    }
+
+    @Override
+    public void addBlindly(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
+        if (!moving || hashed.has(row, offset, keyLength, keyHash)) {
+            hashed.addBlindly(row, offset, keyLength, rowLength, keyHash, diff);
+        } else {
+            addToBag(row, offset, rowLength, keyHash, diff);
+        }
+    }
+
+    private void addToBag(byte[] row, int offset, int length, int keyHash, long diff) {
+        openSearches = 0;
+        found.forget();
+        bag.add(KeySearch.encode(entry, keyHash, row, offset, length), diff);
+    }
+
+    @Override
+    public boolean mayHave(int hash) {
+        return hashed.mayHave(hash) || (moving && bag.mayHave(hash));
     }
 
     @Override

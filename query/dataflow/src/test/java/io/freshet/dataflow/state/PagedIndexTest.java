@@ -30,7 +30,7 @@ class PagedIndexTest {
         StateStore store = StateStore.spillingTo(disk.overflow(50_000, 1 << 30, 200_000));
         store.stepEnded();
         index = store.index();
-        index.reportKeyChanges();
+        index.expectRepeatedSearches();
         afterChange = store::relieveBetweenPasses;
         changeAndEmpty(new Random(Long.getLong("freshet.seed", 1)));
         assertThat(disk.filesMade()).isGreaterThan(50);
@@ -77,6 +77,7 @@ class PagedIndexTest {
         byte[] bytes = new RowBuilder().addWord(key).toBytes();
         Map<String, Long> rows = new HashMap<>();
         int entry = index.first(bytes, 0, bytes.length, (int) Hashing.hash(bytes));
+        assertThat(entry == StateStore.NONE || index.mayHave((int) Hashing.hash(bytes))).isTrue();
         for (; entry != StateStore.NONE; entry = index.next(entry)) {
             RowBuilder row = new RowBuilder();
             index.appendRow(entry, row);
