@@ -56,6 +56,15 @@ class StreamedStepTest {
         assertThat(holder.published().holdsAllLeases()).isTrue();
     }
 
+    @Test
+    void aSubscriberThatJoinsInTheMiddleGetsThePartsThatCameBefore() {
+        runToTheMiddleOfAStep();
+        Dispatcher late = new Dispatcher(cluster, bulky, Where.key(2), Duration.ZERO).connect(2);
+        cluster.sim.runUntil(() -> holder.passesLeft() == 1);
+        long joined = late.moment().seq();
+        cluster.sim.runUntil(() -> late.moment().seq() > joined && late.isCurrent());
+    }
+
     @ParameterizedTest
     @CsvSource({"worker-1,KILL", "worker-1,PAUSE", "leader,KILL", "leader,PAUSE", "gateway-1,KILL", "gateway-1,PAUSE"})
     void aFailureInTheMiddleShowsNoPart(String victim, TakeoverTest.Failure failure) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscribers of one view. A step costs its changed rows and the subscribers it is sent to, not the others. */
 final class Audience implements Watcher {
+    /** Each looks at every row, so with more it would cost more than it saves. */
+    private static final int MOST_NARROWING_ROUTERS = 4;
+
     private final Env env;
     private final FollowedView view;
     private final Map<Filter, Topic> topics = new LinkedHashMap<>();
@@ -35,6 +38,7 @@ final class Audience implements Watcher {
     /** The first updates made at the view's present moment, for the many who connect together. */
     private final Map<Start, SharedAnswer> firstUpdates = new HashMap<>();
 
+    private long topicsOpened;
     private @Nullable Moment quietMoment;
     private Mailbox.@Nullable Entry quiet;
 
@@ -102,6 +106,29 @@ final class Audience implements Watcher {
     }
 
     @Override
+    public RowBatch narrow(RowBatch changes) {
+        if (routers.size() > MOST_NARROWING_ROUTERS || routers.keySet().stream().anyMatch(KeyColumns::isEmpty)) {
+            return changes;
+        }
+        Router[] all = routers.values().toArray(Router[]::new);
+        RowBatch.Builder kept = RowBatch.builder();
+        for (RowBatch.Cursor row = changes.cursor(); all.length > 0 && row.next(); ) {
+            for (Router router : all) {
+                if (router.hasTopicFor(row)) {
+                    kept.add(row);
+                    break;
+                }
+            }
+        }
+        return kept.size() > changes.size() / 2 ? changes : kept.build();
+    }
+
+    @Override
+    public long breadth() {
+        return topicsOpened;
+    }
+
+    @Override
     public void onAdvanced(Moment moment, boolean newFrontier) {
         firstUpdates.clear();
         SqlError error = view.contents().error();
@@ -158,6 +185,7 @@ final class Audience implements Watcher {
     }
 
     private Topic openTopic(Filter filter) {
+        topicsOpened++;
         Topic topic = new Topic(filter);
         routers.computeIfAbsent(filter.keyColumns(), Router::new).add(topic);
         return topic;

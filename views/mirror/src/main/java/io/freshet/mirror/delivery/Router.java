@@ -48,6 +48,14 @@ final class Router {
         });
     }
 
+    boolean hasTopicFor(RowBatch.Cursor row) {
+        return routeOf(row) != null;
+    }
+
+    private @Nullable Route routeOf(RowBatch.Cursor row) {
+        return ErrorRows.isError(row) ? null : byKey.get(columns.keyOf(row, scratch));
+    }
+
     /**
      * Gives each topic the rows that have its key, if there are any. Once the step has been copied often enough for other
      * columns' topics, it gives them all the rows instead.
@@ -57,7 +65,7 @@ final class Router {
     void route(RowBatch changes, StepBudget budget, Consumer<Topic> onFirst) {
         boolean copies = budget.mayRoute();
         for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
-            Route route = ErrorRows.isError(row) ? null : byKey.get(columns.keyOf(row, scratch));
+            Route route = routeOf(row);
             if (route != null) {
                 if (route.rows == null) {
                     route.rows = new Batches();

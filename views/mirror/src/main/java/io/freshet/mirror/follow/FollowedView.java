@@ -228,10 +228,6 @@ public final class FollowedView {
         }
         contents.add(changes);
         incoming.add(changes);
-        tellWatcher(changes);
-    }
-
-    private void tellWatcher(RowBatch changes) {
         if (watcher != null) {
             watcher.onChanges(changes);
         }
@@ -241,17 +237,16 @@ public final class FollowedView {
         if (index == 0) {
             streamed = new StreamedStep(env);
         }
-        Check.notNull(streamed, "the step of a part").add(index, rows);
+        Check.notNull(streamed, "the step of a part").add(index, rows, watcher);
     }
 
-    /** Ends a streamed step. Subscribers get it first. */
+    /** Ends a streamed step. Whoever reads the contents or the history adds up what it finds there. */
     void onSum(Moment to) {
-
-        Check.notNull(streamed, "the step of a sum").finish(this::tellWatcher, sum -> {
+        Check.notNull(streamed, "the step of a sum").finish(watcher, parts -> {
             streamed = null;
-            feed.memory().noteArrived(Batches.byteSize(sum));
-            sum.forEach(contents::add);
-            incoming.addAll(sum);
+            feed.memory().noteArrived(Batches.byteSize(parts));
+            parts.forEach(contents::add);
+            incoming.addAll(parts);
             feed.send(new Feed.Summed(handle));
             onAdvance(to);
         });

@@ -10,6 +10,12 @@ public interface Watcher {
     /** Part of the next step. It counts only once {@link #onAdvanced} follows. */
     void onChanges(RowBatch changes);
 
+    /** Of these changes, at least those that it would do anything with. It takes no note of them. */
+    RowBatch narrow(RowBatch changes);
+
+    /** Changes whenever {@link #narrow} might keep a row that it did not before. */
+    long breadth();
+
     void onAdvanced(Moment moment, boolean newFrontier);
 
     /** The rest of the step was lost with its session. It will come again from the start. */
