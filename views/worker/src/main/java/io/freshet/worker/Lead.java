@@ -46,10 +46,18 @@ final class Lead {
     private static final Duration REST = Duration.ofMillis(250);
 
     /**
-     * The commits just behind a big step have waited longest, and would wait for the whole backlog to be computed. So a holder first
-     * publishes this much of it, which takes less time than the single steps before have gained.
+     * The commits just behind a big step have waited longest, and would wait for the whole backlog to be computed. So a holder's
+     * first leap is this short, and each of the next is so many times longer.
      */
-    private static final long FIRST_LEAP_MICROS = 600_000;
+    private static final long FIRST_LEAP_MICROS = 200_000;
+
+    private static final int LEAP_GROWTH = 4;
+
+    /** With a longer backlog, all that matters is when it ends, and one leap is the least work. */
+    private static final long LONG_BACKLOG_MICROS = 5_000_000;
+
+    /** A leap that could be this long is chosen only once the step before has ended, when it can be longer still. */
+    private static final long ONE_LEAP_MICROS = 1_000_000;
 
     /** A standby's step that took longer has waited for its input, as the holder's will have. */
     private static final Duration PROMPT_STEP = Duration.ofMillis(100);
@@ -80,7 +88,7 @@ final class Lead {
     private Moment released;
     private long releasedNanos;
     private boolean stoodBy;
-    private boolean hasLeapt;
+    private long lastSpanMicros;
     private int filledBranches;
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
@@ -144,16 +152,16 @@ final class Lead {
         boolean paced = phase == Phase.READY && pace.isSlow() && leapLimit() == Long.MAX_VALUE;
         List<Moment> steps = new ArrayList<>();
         while (!backlog.isEmpty()
-                && mostOwed() + steps.size()
-                        < (paced || length.isLong() || isBehind(replayedTick) ? SLOW_WINDOW : WINDOW)
+                && mostOwed() + steps.size() < window(paced, replayedTick, now)
                 && !waits(standsBy ? restLeft(furthest, replayedTick) : gapLeft(paced))) {
             long limit = Math.min(furthest, leapLimit());
             Moment oldest = backlog.getFirst().moment();
-            long endTick = hasLeapt || limit < Long.MAX_VALUE
-                    ? replayedTick
-                    : Math.min(replayedTick, oldest.tickMicros() + FIRST_LEAP_MICROS);
+            long reach = horizon.reachMicros(now);
+            long endTick = limit < Long.MAX_VALUE || backlogMicros(scheduled.tickMicros()) > LONG_BACKLOG_MICROS
+                    ? reach
+                    : Math.min(reach, oldest.tickMicros() + Math.max(FIRST_LEAP_MICROS, LEAP_GROWTH * lastSpanMicros));
             Moment next = nextStep(limit, endTick, status.storeVersion());
-            hasLeapt = next.seq() > oldest.seq();
+            lastSpanMicros = next.tickMicros() - released.tickMicros();
             pace.stepped();
             progress.released(released.seq(), next.seq(), now);
             steps.add(next);
@@ -186,10 +194,19 @@ final class Lead {
         return publisher.leapLimit(released.seq());
     }
 
-    /** Whether more moments could be read than a window holds. A few long leaps then cost less than many short ones. */
-    private boolean isBehind(long replayedTick) {
-        long readable = Math.min(replayedTick, scheduled.tickMicros());
-        return (readable - backlog.getFirst().moment().tickMicros()) * 1000 > WINDOW * interval.toNanos();
+    /** How many steps may be in hand. While moments pile up, a few long leaps cost less than many short ones. */
+    private int window(boolean paced, long replayedTick, long nowNanos) {
+        long readableMicros = backlogMicros(replayedTick);
+        if (readableMicros > ONE_LEAP_MICROS && phase == Phase.READY) {
+            return 1;
+        }
+        boolean isBehind = readableMicros * 1000 > WINDOW * interval.toNanos();
+        return paced || length.isLong() || isBehind || progress.isInLongStep(nowNanos) ? SLOW_WINDOW : WINDOW;
+    }
+
+    /** The time from the oldest moment that isn't released to the last, or to this tick if that is sooner. */
+    private long backlogMicros(long tick) {
+        return Math.min(tick, scheduled.tickMicros()) - backlog.getFirst().moment().tickMicros();
     }
 
     /** For how much longer the oldest moment is the holder's to publish. That time runs from when its input could be had. */

@@ -15,12 +15,26 @@ import org.jspecify.annotations.Nullable;
  * advance with a lagging replica wait for it instead.
  */
 final class ReplayHorizon {
+    /** Replicas that have gained so much on the schedule, within the next, are on their way to its end. */
+    private static final long CATCHING_UP_MICROS = 2_000_000;
+
+    private static final long GAIN_WINDOW_NANOS = 1_000_000_000;
+
+    /** They are trusted to gain so many times that again. If they stop short, views stand still until the rest is replayed. */
+    private static final int TRUSTED_GAINS = 8;
+
+    /** How far the replicas' tick was behind this process's clock, give or take a constant. */
+    private record Lag(long micros, long atNanos) {}
+
     private record Need(long position, long tickMicros) {}
 
     private final Function<String, SourceChanges.@Nullable Replayed> replicas;
 
     /** For each source, the moments that moved it beyond what its replica was last heard to have. */
     private final Map<String, Deque<Need>> needs = new TreeMap<>();
+
+    /** Of the latest, those that no later one exceeds. */
+    private final Deque<Lag> lags = new ArrayDeque<>();
 
     private Frontier last;
 
@@ -53,6 +67,26 @@ final class ReplayHorizon {
                 horizon = Math.min(horizon, unreplayed.getFirst().tickMicros + (nowNanos - heard.heardNanos()) / 1000);
             }
         }
+        if (horizon < Long.MAX_VALUE) {
+            note(new Lag(nowNanos / 1000 - horizon, nowNanos));
+        }
         return horizon;
+    }
+
+    /** The same, or further while replicas are catching up, since a step reads its input as they replay it. */
+    long reachMicros(long nowNanos) {
+        long horizon = tickMicros(nowNanos);
+        long gain = horizon == Long.MAX_VALUE ? 0 : lags.getFirst().micros - lags.getLast().micros;
+        return gain < CATCHING_UP_MICROS ? horizon : horizon + TRUSTED_GAINS * gain;
+    }
+
+    private void note(Lag lag) {
+        while (!lags.isEmpty() && lags.getLast().micros <= lag.micros) {
+            lags.removeLast();
+        }
+        lags.add(lag);
+        while (lag.atNanos - lags.getFirst().atNanos > GAIN_WINDOW_NANOS) {
+            lags.removeFirst();
+        }
     }
 }

@@ -35,6 +35,9 @@ final class StepInput {
 
     private static final int MOST_PASSES_AHEAD = 6;
 
+    /** A read gives nothing until all of it is replayed, so a leap takes one for each of its seconds, up to so many. */
+    private static final int MOST_READS_A_STEP = 32;
+
     /** A replica reads a snapshot about as fast as this many slices take it. */
     private static final int SLICES_A_SNAPSHOT = 4;
 
@@ -65,6 +68,22 @@ final class StepInput {
     }
 
     private record Received(Feed<?> feed, Chunk chunk) {}
+
+    /** Takes one of a step's reads that others follow. */
+    private record AllButTheEnd(SourceReader.Sink<TableRows> whole) implements SourceReader.Sink<TableRows> {
+        @Override
+        public void onChunk(TableRows chunk) {
+            whole.onChunk(chunk);
+        }
+
+        @Override
+        public void onComplete() {}
+
+        @Override
+        public void onNotKept() {
+            whole.onNotKept();
+        }
+    }
 
     private static final class Step {
         final Moment from;
@@ -268,12 +287,20 @@ final class StepInput {
         void readChanges(Step step) {
             long after = step.from.frontier().position(source);
             long upto = step.moment.frontier().position(source);
-            if (upto != after) {
-                stream.changes(after, upto, sink(step, () -> {
-                    step.onRead.run();
-                    narrow();
-                }));
+            if (upto == after) {
+                return;
             }
+            long seconds = (step.moment.tickMicros() - step.from.tickMicros()) / 1_000_000;
+            long reads = Math.clamp(Math.min(seconds, upto - after), 1, MOST_READS_A_STEP);
+            long share = (upto - after) / reads;
+            SourceReader.Sink<TableRows> sink = sink(step, () -> {
+                step.onRead.run();
+                narrow();
+            });
+            for (long read = 1; read < reads; read++) {
+                stream.changes(after + (read - 1) * share, after + read * share, new AllButTheEnd(sink));
+            }
+            stream.changes(after + (reads - 1) * share, upto, sink);
         }
 
         /** Asks again, between two reads, for the changes that are still to come of the tables that are still wanted. */

@@ -74,6 +74,16 @@ final class StepProgress {
         }
     }
 
+    /** Whether the step that is being computed has many rows, and has taken long already. */
+    boolean isInLongStep(long nowNanos) {
+        for (Step step : steps) {
+            if (!step.isComputed) {
+                return step.rows >= BIG_ROWS && nowNanos - step.beganNanos >= LONG_NANOS;
+            }
+        }
+        return false;
+    }
+
     /** Forgets the steps that are not {@code owed} to a store, and describes the next if it takes long. */
     Optional<Report> report(LongPredicate owed, long nowNanos) {
         while (!steps.isEmpty() && steps.getFirst().isComputed && !owed.test(steps.getFirst().to)) {

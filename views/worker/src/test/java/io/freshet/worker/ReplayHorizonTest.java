@@ -11,6 +11,22 @@ import org.junit.jupiter.api.Test;
 
 class ReplayHorizonTest {
     @Test
+    void itReachesFurtherOnlyWhileAReplicaGainsSeconds() {
+        Map<String, SourceChanges.Replayed> heard = new HashMap<>();
+        ReplayHorizon horizon = new ReplayHorizon(Frontier.parse("a:0"), heard::get);
+        for (long second = 1; second <= 100; second++) {
+            horizon.scheduled(new Moment(second, 0, 1_000_000 * second, Frontier.of(Map.of("a", second))));
+        }
+        heard.put("a", new SourceChanges.Replayed(9, 0));
+        assertThat(horizon.reachMicros(0)).isEqualTo(10_000_000);
+        heard.put("a", new SourceChanges.Replayed(10, 100_000_000));
+        assertThat(horizon.reachMicros(100_000_000)).isEqualTo(11_000_000);
+        heard.put("a", new SourceChanges.Replayed(13, 200_000_000));
+        assertThat(horizon.reachMicros(200_000_000)).isGreaterThan(40_000_000);
+        assertThat(horizon.reachMicros(1_300_000_000)).isEqualTo(15_100_000);
+    }
+
+    @Test
     void itEndsAtTheFirstMomentThatAReplicaLackedAndMovesOnInRealTime() {
         Map<String, SourceChanges.Replayed> heard = new HashMap<>();
         ReplayHorizon horizon = new ReplayHorizon(Frontier.parse("a:0,b:0"), heard::get);
