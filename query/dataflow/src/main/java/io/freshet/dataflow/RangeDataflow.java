@@ -67,9 +67,12 @@ public interface RangeDataflow {
     /** Whether {@link #takeOutput} has more. It may turn out to be changes that cancel out. */
     boolean hasOutput();
 
+    /** Whether the output that it has is surely no bigger than this. */
+    boolean isOutputWithin(long bytes);
+
     /**
      * Removes about {@code maxBytes} of consolidated output, between passes. Unchanged views are left out. Before the step is complete
-     * it may have rows that no moment has, which later passes take back.
+     * it may have rows that no moment has, which later passes take back. Once any is taken, all must be before the next pass.
      */
     List<ViewDelta> takeOutput(int maxBytes);
 

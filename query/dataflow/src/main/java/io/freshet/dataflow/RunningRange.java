@@ -72,6 +72,7 @@ final class RunningRange implements RangeDataflow {
 
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");
+        Check.that(!results.isPartlyTaken(), "fed while some output was left");
         evictions.fed(changes.size());
         watched(() -> circuit.feed(source, layout, changes));
     }
@@ -96,6 +97,7 @@ final class RunningRange implements RangeDataflow {
 
     private List<byte[]> begin(boolean moreInput) {
         Check.that(nextStage == 0, "a pass began in the middle of another");
+        Check.that(!results.isPartlyTaken(), "a pass began while some output was left");
         if (moreInput) {
             store.expectBurst();
         }
@@ -122,6 +124,11 @@ final class RunningRange implements RangeDataflow {
     @Override
     public boolean hasOutput() {
         return !results.isEmpty();
+    }
+
+    @Override
+    public boolean isOutputWithin(long bytes) {
+        return results.isWithin(bytes);
     }
 
     @Override

@@ -206,7 +206,8 @@ final class Lead {
 
     /** The time from the oldest moment that isn't released to the last, or to this tick if that is sooner. */
     private long backlogMicros(long tick) {
-        return Math.min(tick, scheduled.tickMicros()) - backlog.getFirst().moment().tickMicros();
+        return Math.min(tick, scheduled.tickMicros())
+                - backlog.getFirst().moment().tickMicros();
     }
 
     /** For how much longer the oldest moment is the holder's to publish. That time runs from when its input could be had. */

@@ -38,6 +38,7 @@ final class Slices {
     private final Env env;
     private final KeyRange range;
     private final int count;
+    private final long freeOutputBytes;
     private final RangeMemory memory;
     private final SliceScheduler scheduler;
     private final List<Slice> slices;
@@ -82,6 +83,7 @@ final class Slices {
         this.env = env;
         this.range = range;
         this.count = count;
+        this.freeOutputBytes = Math.max(PIECE_BYTES, env.mapMemoryBytes() / 32 / count);
         this.memory = memory;
         this.scheduler = new SliceScheduler(env, count, onFailure);
         this.slices = IntStream.range(0, count)
@@ -310,23 +312,26 @@ final class Slices {
 
     private void freePass(Slice slice, Moment step, List<StepInput.Chunk> input) {
         slice.input.addAll(input);
-        runStage(slice, step, each -> fed(each, step).beginFreePass());
+        runStage(slice, each -> fed(each, step).beginFreePass());
         while (!slice.sent.isEmpty()) {
             receive(slice.sent, slice.stage);
-            runStage(slice, step, Slices::laterStage);
+            runStage(slice, Slices::laterStage);
+        }
+        // It must all be taken or none. What is too much to hold waits for the job's end, and then goes piece by piece.
+        if (slice.dataflow.isOutputWithin(freeOutputBytes)) {
+            while (hasOutput(slice)) {
+                takeOutput(slice, step);
+            }
         }
     }
 
-    private void runStage(Slice slice, Moment step, Function<Slice, List<byte[]>> stage) {
+    private void runStage(Slice slice, Function<Slice, List<byte[]>> stage) {
         passOnEvictions(slice);
         slice.sent = stage.apply(slice);
         List<Long> own = slice.dataflow.evicted();
         if (own.size() > slice.evictionsTaken) {
             slice.evictionsTaken = own.size();
             evict(own);
-        }
-        if (slice.sent.isEmpty() && (slice.dataflow.stepComplete() || hasOutput(slice))) {
-            takeOutput(slice, step);
         }
     }
 
@@ -392,7 +397,11 @@ final class Slices {
 
         @Override
         public void work(int place) {
-            runStage(slices.get(place), step, stage);
+            Slice slice = slices.get(place);
+            runStage(slice, stage);
+            if (slice.sent.isEmpty() && (slice.dataflow.stepComplete() || hasOutput(slice))) {
+                takeOutput(slice, step);
+            }
         }
 
         @Override

@@ -83,6 +83,15 @@ public final class Results {
         return tally.isEmpty();
     }
 
+    public boolean isWithin(long bytes) {
+        return tally.isWithin(bytes);
+    }
+
+    /** If so, nothing may be added. */
+    public boolean isPartlyTaken() {
+        return tally.isPartlyTaken();
+    }
+
     /** Removes about {@code maxBytes} of changes. */
     public Map<Integer, Changes> take(int maxBytes) {
         Int2ObjectMap<Changes> taken = new Int2ObjectLinkedOpenHashMap<>();

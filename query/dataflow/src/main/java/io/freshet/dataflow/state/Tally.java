@@ -43,6 +43,16 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
         return order.isEmpty() && !moved;
     }
 
+    /** Whether its rows take no more than this, and none is on disk. */
+    public boolean isWithin(long bytes) {
+        return !moved && memory.bytes() <= bytes;
+    }
+
+    /** Whether some rows have been taken, and the end has not been reached. */
+    public boolean isPartlyTaken() {
+        return taken > 0 || taking;
+    }
+
     public void add(RowBuilder row, long diff) {
         add(row.data(), 0, row.length(), (int) Hashing.hash(row.data(), 0, row.length()), diff);
     }

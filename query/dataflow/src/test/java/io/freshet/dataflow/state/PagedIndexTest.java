@@ -77,7 +77,8 @@ class PagedIndexTest {
         byte[] bytes = new RowBuilder().addWord(key).toBytes();
         Map<String, Long> rows = new HashMap<>();
         int entry = index.first(bytes, 0, bytes.length, (int) Hashing.hash(bytes));
-        assertThat(entry == StateStore.NONE || index.mayHave((int) Hashing.hash(bytes))).isTrue();
+        assertThat(entry == StateStore.NONE || index.mayHave((int) Hashing.hash(bytes)))
+                .isTrue();
         for (; entry != StateStore.NONE; entry = index.next(entry)) {
             RowBuilder row = new RowBuilder();
             index.appendRow(entry, row);

@@ -47,10 +47,34 @@ class WideRunsTest {
         }
     }
 
-    private static void changeAndCompare(Statement sql, String change) throws SQLException {
-        sql.execute(change);
+    /** The narrower output is taken after each pass, and the wider is too much for that. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 1000})
+    void aRowThatAnEarlyPassGaveOutCanComeBack(int width) throws SQLException {
+        try (TestCluster cluster = TestCluster.start(List.of("shop"), "--set", "placement.slices=3");
+                Connection connection = cluster.connect(1);
+                Statement sql = connection.createStatement()) {
+            String insert = "INSERT INTO shop.notes SELECT g, g %% %d FROM generate_series(1, 100000) g";
+            sql.execute("CREATE TABLE shop.notes (id int PRIMARY KEY, v int)");
+            sql.execute(insert.formatted(9000));
+            sql.execute("CREATE MATERIALIZED VIEW wide AS SELECT v, repeat('n', " + width + ") FROM shop.notes");
+            sql.execute("SELECT count(*) FROM wide");
+
+            sql.execute("TRUNCATE shop.notes; " + insert.formatted(50000));
+            awaitLastCommit(sql);
+            assertThat(rows(sql, "SELECT count(*) || ' ' || sum(v) FROM wide"))
+                    .isEqualTo(rows(sql, "SELECT count(*) || ' ' || sum(v) FROM shop.notes"));
+        }
+    }
+
+    private static void awaitLastCommit(Statement sql) throws SQLException {
         sql.execute("SET freshet.min_frontier = '"
                 + rows(sql, "SHOW freshet.last_commit").getFirst() + "'");
+    }
+
+    private static void changeAndCompare(Statement sql, String change) throws SQLException {
+        sql.execute(change);
+        awaitLastCommit(sql);
         assertThat(rows(sql, "SELECT row_to_json(v) FROM sales v"))
                 .hasSize(38)
                 .containsExactlyInAnyOrderElementsOf(rows(sql, "SELECT row_to_json(v) FROM (" + QUERY + ") v"));

@@ -1,6 +1,5 @@
 package io.freshet.mirror.follow;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.Env;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step whose parts arrive while it is still being computed. They hold rows that no moment has, so nobody is given them, and the view goes
