@@ -211,6 +211,8 @@ public enum SqlState {
     OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
     @Tag(91)
     CANT_CHANGE_RUNTIME_PARAM("55P02"),
+    @Tag(230)
+    LOCK_NOT_AVAILABLE("55P03"),
     @Tag(92)
     QUERY_CANCELED("57014"),
     @Tag(93)

@@ -32,11 +32,6 @@ public final class PostgresCatalog {
         return SETTINGS.contains(name);
     }
 
-    /** None if there is no such relation. */
-    public static List<String> columnsOf(String schema, String relation) {
-        return words("relation " + schema + "." + relation);
-    }
-
     /** A type's {@code typcategory}, if there is such a type. Only a schema other than {@code pg_catalog} is part of its name. */
     public static Optional<Character> categoryOf(String type) {
         return Optional.ofNullable(ENTRIES.get("type " + type)).map(category -> category.charAt(0));

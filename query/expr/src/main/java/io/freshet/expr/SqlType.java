@@ -127,7 +127,20 @@ public record SqlType(
             int pair = Math.floorMod((named.schema() + "." + named.name()).hashCode(), FIRST_ENUM_OID / 2);
             return FIRST_ENUM_OID + 2 * pair + (element == null ? 0 : 1);
         }
+        if (isVector()) {
+            return scalar().kind == TypeKind.OID ? CatalogTypes.OID_VECTOR_OID : CatalogTypes.INT2_VECTOR_OID;
+        }
         return element == null ? kind.oid() : element.kind.arrayOid();
+    }
+
+    /** Whether it is an {@code int2vector} or an {@code oidvector}. */
+    public boolean isVector() {
+        return detail instanceof TypeDetail.FromZero(boolean isVector) && isVector;
+    }
+
+    /** The index of an array's first element. */
+    public int firstIndex() {
+        return detail instanceof TypeDetail.FromZero ? 0 : 1;
     }
 
     /** Whether SQL calls them one type, whatever their modifiers and collations. */

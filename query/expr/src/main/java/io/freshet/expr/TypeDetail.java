@@ -136,4 +136,12 @@ public sealed interface TypeDetail {
      */
     @Tag(5)
     record Zone(String name) implements TypeDetail {}
+
+    /**
+     * Marks an array, and not its element, as one of the catalogs' whose first index is 0.
+     *
+     * @param isVector whether it is an {@code int2vector} or an {@code oidvector}, and not an array that was cast from one
+     */
+    @Tag(10)
+    record FromZero(boolean isVector) implements TypeDetail {}
 }

@@ -120,9 +120,35 @@ public enum TypeKind {
     /** The type that {@link SqlType#detail()} names. BYTES: the server's text, and clients are told that it is text. */
     @Tag(36)
     OPAQUE(25, 1009, "text", "text", 'U', -1),
-    /** What {@code pg_typeof} gives. WORD: a type's OID. */
+    /** What {@code pg_typeof} gives. For this and the other kinds that name objects, see {@code ObjectNameType}. */
     @Tag(37)
     REGTYPE(2206, 2211, "regtype", "regtype", 'N', 4),
+    @Tag(60)
+    REGCLASS(2205, 2210, "regclass", "regclass", 'N', 4),
+    @Tag(61)
+    REGPROC(24, 1008, "regproc", "regproc", 'N', 4),
+    @Tag(62)
+    REGPROCEDURE(2202, 2207, "regprocedure", "regprocedure", 'N', 4),
+    @Tag(63)
+    REGOPER(2203, 2208, "regoper", "regoper", 'N', 4),
+    @Tag(64)
+    REGOPERATOR(2204, 2209, "regoperator", "regoperator", 'N', 4),
+    @Tag(65)
+    REGNAMESPACE(4089, 4090, "regnamespace", "regnamespace", 'N', 4),
+    @Tag(66)
+    REGROLE(4096, 4097, "regrole", "regrole", 'N', 4),
+    @Tag(67)
+    REGCOLLATION(4191, 4192, "regcollation", "regcollation", 'N', 4),
+    @Tag(68)
+    REGCONFIG(3734, 3735, "regconfig", "regconfig", 'N', 4),
+    @Tag(69)
+    REGDICTIONARY(3769, 3770, "regdictionary", "regdictionary", 'N', 4),
+    /** A grant in the catalogs. BYTES: see {@code GrantType}. */
+    @Tag(70)
+    ACLITEM(1033, 1034, "aclitem", "aclitem", 'U', 16),
+    /** A transaction's number in the catalogs. WORD: unsigned 32 bits. */
+    @Tag(71)
+    XID(28, 1011, "xid", "xid", 'U', 4),
     /** A one-dimensional array of {@link SqlType#element()}, indexed from 1. BYTES: the elements as a row. */
     @Tag(38)
     ARRAY(2277, 0, "anyarray", "anyarray", 'A', -1);
@@ -182,7 +208,17 @@ public enum TypeKind {
 
     /** Whether the kind alone makes a type, which SQL can then name. */
     public boolean isComplete() {
-        return this != ARRAY && this != ENUM && this != OPAQUE && this != REGTYPE;
+        return this != ARRAY && this != ENUM && this != OPAQUE && !isOfCatalogs();
+    }
+
+    /** Whether a value is the OID of something in the catalogs, and is written as its name. */
+    public boolean namesObjects() {
+        return compareTo(REGTYPE) >= 0 && compareTo(REGDICTIONARY) <= 0;
+    }
+
+    /** Whether only the catalogs and their functions give such values. No table has a column of them. */
+    public boolean isOfCatalogs() {
+        return namesObjects() || this == ACLITEM || this == XID;
     }
 
     /** The kind of a range's bounds; null for what is not a range. */
@@ -222,7 +258,7 @@ public enum TypeKind {
     /** Whether every value is a WORD, and SQL's order and equality are those of signed longs. */
     public boolean isPlainWord() {
         return switch (this) {
-            case BOOLEAN, INT2, INT4, INT8, OID, REGTYPE, CHAR, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, XID8, MONEY -> true;
+            case BOOLEAN, INT2, INT4, INT8, OID, XID, CHAR, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, XID8, MONEY -> true;
             default -> false;
         };
     }

@@ -141,7 +141,7 @@ final class TypeNames {
                 ? written(named)
                 : type.kind().sqlName();
         if (type.isArray()) {
-            return type.elementType() + "[]";
+            return type.isVector() ? type.elementType().kind().catalogName() + "vector" : type.elementType() + "[]";
         }
         if (!type.hasModifier()) {
             return name;

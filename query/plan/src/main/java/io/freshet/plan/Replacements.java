@@ -156,20 +156,24 @@ public final class Replacements {
         return endings.stream().filter(ending -> ending.request == request).findFirst();
     }
 
-    /** The drafts, in sets that must take their names together: they read each other, or were asked for together. */
+    /** The drafts, in sets that must take their names together: they read each other, as they will be or as they are, or were asked for together. */
     public List<List<ViewDef>> switches() {
         Map<Long, Long> batches = new HashMap<>();
         requests.forEach(request -> batches.putIfAbsent(request.view.relation(), request.batch));
         Map<Long, Long> firstOfBatch = new HashMap<>();
         // Each draft points toward the one that stands for its set.
         Map<Long, Long> parents = new HashMap<>();
+        drafts().forEach(draft -> parents.put(draft.id(), draft.id()));
         for (ViewDef draft : drafts()) {
             Set<Long> linked = draft.plan().scannedIds();
+            // Or the definition that it replaces would go on over an input that has been retired.
+            for (Plan.ViewScan scan : named.require(draft.scan()).plan().find(Plan.ViewScan.class)) {
+                Optional.ofNullable(drafts.ofRelation(scan.relation())).ifPresent(input -> linked.add(input.id()));
+            }
             Long batch = batches.get(draft.relation());
             if (batch != null) {
                 linked.add(firstOfBatch.computeIfAbsent(batch, _ -> draft.id()));
             }
-            parents.put(draft.id(), draft.id());
             linked.stream()
                     .filter(parents::containsKey)
                     .forEach(other -> parents.put(root(parents, draft.id()), root(parents, other)));

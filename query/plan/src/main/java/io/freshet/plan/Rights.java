@@ -118,7 +118,7 @@ public final class Rights {
             for (ViewDef view : catalog.views()) {
                 long owner = ownerOf(view.relation());
                 if (!catalog.roles().isSuperuser(owner)
-                        && !mayReadAll(owner, view.words(), view.meanings(), known, new HashSet<>())) {
+                        && !mayReadAll(owner, owner, view.words(), view.meanings(), known, new HashSet<>())) {
                     known.add(view.relation());
                 }
             }
@@ -127,9 +127,17 @@ public final class Rights {
         return known;
     }
 
-    /** @param visited each inlined query that has been looked into, with the role that reads for it */
+    /**
+     * @param caller the role for which functions and views with {@code security_invoker} read, at any depth
+     * @param visited each inlined query that has been looked into, with the role that reads for it
+     */
     private boolean mayReadAll(
-            long role, Wording wording, List<Reference> references, Set<Long> hidden, Set<List<Long>> visited) {
+            long caller,
+            long role,
+            Wording wording,
+            List<Reference> references,
+            Set<Long> hidden,
+            Set<List<Long>> visited) {
         return references.stream()
                         .filter(input -> (wording.mentions().isEmpty() || wording.names(input))
                                 && catalog.hasRelation(input.relation()))
@@ -137,9 +145,10 @@ public final class Rights {
                                 || (allows(role, Privilege.SELECT, input.relation())
                                         && !hidden.contains(input.relation())))
                 && wording.inlined().flatMap(id -> catalog.inlined(id).stream()).allMatch(inner -> {
-                    long reader = inner.asInvoker() ? role : ownerOf(inner.id());
+                    long reader = inner.asInvoker() ? caller : ownerOf(inner.id());
                     return !visited.add(List.of(inner.id(), reader))
                             || mayReadAll(
+                                    caller,
                                     reader,
                                     inner.query().wording(),
                                     inner.query().references(),

@@ -68,6 +68,13 @@ class ReplacementsTest {
     }
 
     @Test
+    void aViewThatWillNoLongerReadItsInputStillSwitchesWithIt() {
+        assertThat(switches(building.apply(replace(11, ABOVE)))).containsExactly(List.of("base", "above"));
+        assertThat(switches(start.apply(replace(11, ABOVE)).apply(replace(10, BASE))))
+                .containsExactly(List.of("base", "above"));
+    }
+
+    @Test
     void ifOneOfATransactionsRequestsIsOvertakenAllAreGivenUp() {
         Catalog both =
                 start.apply(List.of(replace(10, BASE), replace(11, OTHER), new CatalogChange.ReplaceAllOrNone()));

@@ -63,4 +63,9 @@ public final class Sql {
     public static Optional<Template> template(String text) {
         return Templates.of(text);
     }
+
+    /** Whether Freshet has a function, an aggregate or an operator of this name, for some types at least. */
+    public static boolean isBuiltIn(String name) {
+        return StatementBinder.isBuiltIn(name);
+    }
 }

@@ -33,7 +33,7 @@ class SessionTest {
 
         @Override
         public Optional<SessionFunction> function(String schema, String name, int arguments) {
-            return Optional.of(new SessionFunction(List.of(SqlType.TEXT), SqlType.TEXT))
+            return Optional.of(new SessionFunction(List.of(SqlType.TEXT), SqlType.TEXT, false))
                     .filter(_ -> name.equals("current_setting") && arguments == 1);
         }
     };

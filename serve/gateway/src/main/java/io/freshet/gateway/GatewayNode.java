@@ -1,6 +1,7 @@
 package io.freshet.gateway;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
@@ -13,7 +14,6 @@ import io.freshet.gateway.monitor.Metrics;
 import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
-import io.freshet.gateway.session.CancelKeys;
 import io.freshet.gateway.session.RequestLoops;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.statement.PlannerRehearsal;
@@ -66,13 +66,13 @@ public final class GatewayNode implements Node {
         Users users = new Users(
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
-        CancelKeys cancelKeys = new CancelKeys();
+        SessionDirectory directory = new SessionDirectory(watching);
         BiFunction<String, Duration, RequestLoops> loops = (name, tick) -> {
             List<SqlServer> servers = new ArrayList<>();
             for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
                 NettyEnv loop = env.fork(name + "-" + i);
                 Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
-                SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, cancelKeys, tls, tick);
+                SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
             }
@@ -86,7 +86,7 @@ public final class GatewayNode implements Node {
             NettyEnv loop = env.fork("clients-" + i);
             Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
             Feeds feeds = new Feeds(cluster);
-            SqlServer server = new SqlServer(cluster, feeds, users, cancelKeys, tls);
+            SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));
             HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);
             http.add(new Listener.Server(loop, channel -> {

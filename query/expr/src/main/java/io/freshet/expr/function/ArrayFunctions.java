@@ -3,6 +3,7 @@ package io.freshet.expr.function;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ValueType;
 import java.nio.ByteBuffer;
@@ -27,19 +28,23 @@ final class ArrayFunctions {
                         IntStream.range(0, a.count()).mapToObj(a::get).toList()));
         library.strict(Builtins.SUBSCRIPT + "(anyarray, int4) anyelement", a -> {
             List<Datum> elements = a.elements(0);
-            return a.word(1) >= 1 && a.word(1) <= elements.size() ? elements.get(a.integer(1) - 1) : Datum.NULL;
+            long place = a.word(1) - first(a);
+            return place >= 0 && place < elements.size() ? elements.get((int) place) : Datum.NULL;
         });
+        library.strict(
+                Builtins.SUBSCRIPT + "(name, int4) \"char\"",
+                a -> a.word(1) < 0 || a.word(1) >= TypeKind.NAME.length()
+                        ? Datum.NULL
+                        : Datum.of(a.word(1) < a.bytes(0).length ? Byte.toUnsignedInt(a.bytes(0)[a.integer(1)]) : 0));
         library.strict("cardinality(anyarray) int4", a -> Datum.of(a.elements(0).size()));
         library.strict(
-                "array_length array_upper(anyarray, int4) int4",
-                a -> bound(a, a.elements(0).size()));
-        library.strict("array_lower(anyarray, int4) int4", a -> bound(a, 1));
+                "array_length(anyarray, int4) int4", a -> bound(a, a.elements(0).size()));
+        library.strict("array_upper(anyarray, int4) int4", a -> bound(a, last(a)));
+        library.strict("array_lower(anyarray, int4) int4", a -> bound(a, first(a)));
         library.strict("array_ndims(anyarray) int4", a -> a.bytes(0).length == 0 ? Datum.NULL : Datum.of(1));
         library.strict(
                 "array_dims(anyarray) text",
-                a -> a.bytes(0).length == 0
-                        ? Datum.NULL
-                        : Datum.of("[1:" + a.elements(0).size() + "]"));
+                a -> a.bytes(0).length == 0 ? Datum.NULL : Datum.of("[" + first(a) + ":" + last(a) + "]"));
         defineEdits(library);
         defineSearches(library);
         defineArrangements(library);
@@ -84,7 +89,7 @@ final class ArrayFunctions {
     private static void defineArrangements(Library library) {
         library.strict(
                 Builtins.SLICE + "(anyarray, int4, int4) anyarray",
-                a -> slice(a.elements(0), a.word(1) - 1, a.word(2)));
+                a -> slice(a.elements(0), a.word(1) - first(a), a.word(2) + 1 - first(a)));
 
         library.strict("width_bucket(anyelement, anyarray) int4", ArrayFunctions::bucket);
         library.strict("trim_array(anyarray, int4) anyarray", a -> {
@@ -148,9 +153,9 @@ final class ArrayFunctions {
         if (a.count() > 2 && a.isNull(2) && !elements.isEmpty() && (!a.isNull(1) || elements.contains(Datum.NULL))) {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
         }
-        int first = a.count() > 2 && !a.isNull(2) ? Math.max(a.integer(2), 1) : 1;
-        return IntStream.rangeClosed(first, elements.size())
-                .filter(place -> matches(a, elements.get(place - 1)))
+        int start = a.count() > 2 && !a.isNull(2) ? Math.max(a.integer(2), first(a)) : first(a);
+        return IntStream.range(start, first(a) + elements.size())
+                .filter(place -> matches(a, elements.get(place - first(a))))
                 .mapToObj(place -> Datum.of(place));
     }
 
@@ -215,5 +220,14 @@ final class ArrayFunctions {
         return ArrayValues.of(parts.map(Datum::of)
                 .map(part -> part.equals(standsForNull) ? Datum.NULL : part)
                 .toList());
+    }
+
+    /** The first index of the array that is the first argument. */
+    static int first(Arguments a) {
+        return a.type(0).firstIndex();
+    }
+
+    private static int last(Arguments a) {
+        return first(a) + a.elements(0).size() - 1;
     }
 }

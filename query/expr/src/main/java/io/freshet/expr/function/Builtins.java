@@ -63,6 +63,8 @@ public final class Builtins {
         UnicodeFunctions.define(library);
         FormatFunctions.define(library);
         SetFunctions.define(library);
+        CatalogSets.define(library);
+        HostedCalls.define(library);
         AggregateParts.define(library);
         FixedSpans.define(library);
         FollowedTypeFunctions.define(library);

@@ -12,6 +12,7 @@ import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Network;
 import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.ObjectNameType;
 import io.freshet.expr.value.SessionZones;
 import io.freshet.expr.value.Times;
 import io.freshet.expr.value.Utf8;
@@ -40,7 +41,7 @@ public final class Conversions {
                     case INT4, INT8 ->
                         source.isInteger() && source.length() < to.kind().length();
                     case FLOAT8 -> source == TypeKind.FLOAT4;
-                    case OID -> source == TypeKind.REGTYPE;
+
                     case TEXT, VARCHAR, BPCHAR ->
                         source == TypeKind.TEXT
                                 || source == TypeKind.VARCHAR
@@ -125,8 +126,15 @@ public final class Conversions {
 
     private static Body changeKind(TypeKind from, SqlType type) {
         TypeKind to = type.kind();
+        if (from.namesObjects() && to.category() == 'N') {
+            // As in PostgreSQL, an integer takes an OID's bits.
+            return Body.of(a ->
+                    Datum.of(to == TypeKind.INT4 ? (int) ObjectNameType.oid(a.get(0)) : ObjectNameType.oid(a.get(0))));
+        }
         if (from.category() == 'N' && to.category() == 'N') {
-            return NumberConversions.between(from == TypeKind.REGTYPE ? TypeKind.OID : from, to);
+            return from == TypeKind.OID && to.namesObjects()
+                    ? IDENTITY
+                    : NumberConversions.between(from, to.namesObjects() ? TypeKind.OID : to);
         }
         if (to.isString() && to != TypeKind.NAME) {
             return Body.of(a -> toText(a, 0));

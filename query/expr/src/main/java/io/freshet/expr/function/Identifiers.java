@@ -44,7 +44,7 @@ public final class Identifiers {
         library.strict(
                 "parse_ident(text) text[]",
                 a -> ArrayValues.of(parse(a.text(0)).stream().map(Datum::of).toList()));
-        library.takingNulls("format_type $format_type(oid, int4) text", Identifiers::formatType);
+        library.takingNulls("format_type(oid, int4) text", Identifiers::formatType);
     }
 
     /** Whether a word can name a table or a column without quotes. */
@@ -54,6 +54,11 @@ public final class Identifiers {
 
     public static boolean canBeFunction(String word) {
         return !RESERVED.contains(word);
+    }
+
+    /** PostgreSQL's letter for the class of a keyword: R if it is reserved, and T if it can name a function. */
+    public static char classOf(String keyword) {
+        return RESERVED.contains(keyword) ? 'R' : 'T';
     }
 
     /** The words that can't be names, in alphabetical order. */

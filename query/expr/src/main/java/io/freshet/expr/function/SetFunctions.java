@@ -53,7 +53,7 @@ public final class SetFunctions {
                 List.of(
                         new Output("key", array.replaceAll("each.*", "object_keys"), false),
                         new Output("value", array, false));
-            default -> List.of();
+            default -> CatalogSets.outputs(name);
         };
     }
 
@@ -61,7 +61,8 @@ public final class SetFunctions {
         library.strict("$unnest(anyarray) anyarray", a -> a.get(0));
         library.strict("$generate_subscripts(anyarray, int4#) int4[]", List.of("", ", bool"), a -> {
             int size = a.word(1) == 1 ? a.elements(0).size() : 0;
-            return a.count() > 2 && a.bool(2) ? integers(size, size, -1) : integers(1, size, 1);
+            int first = ArrayFunctions.first(a);
+            return a.count() > 2 && a.bool(2) ? integers(first + size - 1L, size, -1) : integers(first, size, 1);
         });
         for (String step : List.of("", ", #")) {
             library.strict(

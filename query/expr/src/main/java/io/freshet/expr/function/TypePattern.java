@@ -1,9 +1,9 @@
 package io.freshet.expr.function;
 
+import io.freshet.expr.CatalogTypes;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Ascii;
-import java.util.List;
 
 /** What a function takes or gives at one place: a type, or a family of them. */
 public sealed interface TypePattern {
@@ -63,7 +63,6 @@ public sealed interface TypePattern {
         if (name.startsWith("any")) {
             return Family.valueOf(Ascii.upper(name));
         }
-        SqlType type = SqlType.named(name.replace("[]", ""), List.of());
-        return new Exact(name.endsWith("[]") ? type.array() : type);
+        return new Exact(CatalogTypes.parse(name));
     }
 }

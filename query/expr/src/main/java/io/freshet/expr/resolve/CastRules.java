@@ -20,6 +20,15 @@ final class CastRules {
         if (from.isArray() && to.isArray()) {
             return allows(from.elementType(), to.elementType(), context);
         }
+        if (to.kind().namesObjects() && (from.kind().isInteger() || from.kind() == TypeKind.OID)) {
+            return true;
+        }
+        if (from.kind().namesObjects() && to.kind() != from.kind() && to.kind().category() == 'N') {
+            return to.kind() == TypeKind.OID
+                    || (to.kind().namesObjects()
+                            && from.kind().sqlName().regionMatches(0, to.kind().sqlName(), 0, "regproc".length()))
+                    || (context != CastContext.IMPLICIT && (to.kind() == TypeKind.INT4 || to.kind() == TypeKind.INT8));
+        }
         if (from.kind() == to.kind() && !from.kind().isComplete()) {
             return from.isSameType(to);
         }
@@ -54,7 +63,7 @@ final class CastRules {
 
     private static boolean isOtherImplicit(TypeKind from, TypeKind to) {
         return switch (from) {
-            case INT2, INT4, INT8, REGTYPE -> to == TypeKind.OID;
+            case INT2, INT4, INT8 -> to == TypeKind.OID;
             case TEXT, VARCHAR, BPCHAR -> to.isString() && to != TypeKind.CITEXT;
             case CITEXT -> to == TypeKind.TEXT || to == TypeKind.VARCHAR;
             case CIDR -> to == TypeKind.INET;
@@ -66,7 +75,7 @@ final class CastRules {
 
     private static boolean isOtherAssignment(TypeKind from, TypeKind to) {
         return switch (from) {
-            case OID, REGTYPE -> to == TypeKind.INT4 || to == TypeKind.INT8;
+            case OID -> to == TypeKind.INT4 || to == TypeKind.INT8;
             case TEXT, VARCHAR, BPCHAR -> to == TypeKind.CHAR;
             case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> to == TypeKind.TIME;
             case JSON -> to == TypeKind.JSONB;

@@ -13,6 +13,7 @@ import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Times;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class Coercion {
 
     private boolean forAnyZone;
     private Conventions ofLiterals;
+
+    /** Makes a cast to {@code regclass} or its like, or gives null if there is no catalog to look in. */
+    BiFunction<Expr, SqlType, @Nullable Expr> toObjectName = (_, _) -> null;
 
     Coercion(List<SqlType> declared, Conventions conventions) {
         this.conventions = conventions;
@@ -95,6 +99,14 @@ final class Coercion {
 
     /** The operand as this type. It keeps its collation and its currency, unless the type has its own. */
     Expr cast(Expr operand, SqlType target, CastContext context) {
+        if (target.scalar().kind().namesObjects()
+                && !operand.type().isSameType(target)
+                && CastRules.allows(operand.type(), target, context)) {
+            Expr named = toObjectName.apply(operand, target);
+            if (named != null) {
+                return named;
+            }
+        }
         SqlType type = conventions.complete(target, List.of(operand));
         Expr typed = operand.type().kind() == TypeKind.UNKNOWN ? giveType(operand, type) : operand;
         if (typed.type().equals(type)) {

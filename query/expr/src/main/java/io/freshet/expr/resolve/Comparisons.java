@@ -49,7 +49,8 @@ final class Comparisons {
 
     /** The types to cast the two operands to, which share a representation. */
     static List<SqlType> operandTypes(String symbol, SqlType left, SqlType right) {
-        if (left.kind() == right.kind() && (left.kind().isPlainWord() || left.kind() == TypeKind.TEXT)) {
+        if (left.kind() == right.kind()
+                && (left.kind().isPlainWord() || left.kind() == TypeKind.TEXT || left.kind() == TypeKind.ACLITEM)) {
             // By far the commonest case, and a long IN list asks for each item.
             return List.of(left.withoutModifier(), right.withoutModifier());
         }

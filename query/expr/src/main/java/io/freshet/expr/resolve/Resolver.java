@@ -17,6 +17,7 @@ import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.aggregate.AggregateSignature;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.CatalogSets;
 import io.freshet.expr.function.FollowedTypeFunctions;
 import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.value.ArrayValues;
@@ -24,6 +25,7 @@ import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.ValueType;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -67,6 +69,11 @@ public final class Resolver {
     /** From here on nothing is computed that depends on the time zone, which {@link Zoning#moveTo} gives later. */
     public void leaveZoneOpen() {
         coercion.leaveZoneOpen();
+    }
+
+    /** From here on this makes the casts to {@code regclass} and its like, unless it gives null. */
+    public void findNamesBy(BiFunction<Expr, SqlType, @Nullable Expr> cast) {
+        coercion.toObjectName = cast;
     }
 
     /** The parameter at {@code index} (0 for {@code $1}), with the type that it has so far. */
@@ -193,6 +200,10 @@ public final class Resolver {
                         SqlState.DATATYPE_MISMATCH, "subscript type " + index.type() + " is not supported");
             }
             return operator("#>", container, array(List.of(cast(index, SqlType.TEXT, CastContext.EXPLICIT))));
+        }
+        if (container.type().kind() == TypeKind.NAME) {
+            return Evaluator.foldNode(new Expr.Call(
+                    Builtins.SUBSCRIPT, List.of(container, assign(index, SqlType.INT4, "subscript")), SqlType.CHAR));
         }
         if (!container.type().isArray() || !canCast(index.type(), SqlType.INT4, CastContext.ASSIGNMENT)) {
             throw new SqlException(
@@ -322,7 +333,8 @@ public final class Resolver {
 
     /** The array of one column of a set-returning function. It is never folded, since a plan would then hold it whole. */
     public Expr setColumn(String name, SetFunctions.Output column, List<Expr> arguments) {
-        return call(name, column.array(), arguments);
+        // The list of PostgreSQL's overloads would refuse the catalogs' types.
+        return call(CatalogSets.outputs(name).isEmpty() ? name : column.array(), column.array(), arguments);
     }
 
     /** A call that stays one even if its arguments are constants. */

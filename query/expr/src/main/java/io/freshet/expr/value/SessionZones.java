@@ -3,6 +3,7 @@ package io.freshet.expr.value;
 import io.freshet.expr.SqlType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ public final class SessionZones {
             Pattern.compile("(?:<[^>]*>|[A-Z]*)([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
 
     private SessionZones() {}
+
+    /** The names of the zones that have rules, in order. */
+    public static List<String> regions() {
+        return ZoneDatabase.names();
+    }
 
     /** The setting as {@code SHOW} gives it; 22023 if there is no such zone. */
     public static String spelling(String setting) {

@@ -33,7 +33,19 @@ final class ValueTypes {
             case BYTEA -> new ByteaType();
             case JSON -> new JsonType();
             case JSONB -> new JsonbType(TextOrder.of(type.databaseCollation()));
-            case REGTYPE -> new RegtypeType();
+            case REGTYPE,
+                    REGCLASS,
+                    REGPROC,
+                    REGPROCEDURE,
+                    REGOPER,
+                    REGOPERATOR,
+                    REGNAMESPACE,
+                    REGROLE,
+                    REGCOLLATION,
+                    REGCONFIG,
+                    REGDICTIONARY -> new ObjectNameType(type.kind());
+            case ACLITEM -> new GrantType();
+            case XID -> new IntegerType(TypeKind.OID);
             case XID8 -> new Xid8Type();
             case MONEY -> new MoneyType(type.currency());
             case INET, CIDR -> new NetworkType(type.kind());
@@ -42,8 +54,11 @@ final class ValueTypes {
             case JSONPATH -> new JsonPathType();
             case ENUM -> new EnumType((TypeDetail.Enumeration) Check.notNull(type.detail(), "an enum's labels"));
             case OPAQUE -> new StringType(SqlType.TEXT);
-            case ARRAY ->
-                new ArrayType(of(type.elementType()), type.elementType().oid());
+            case ARRAY -> {
+                ArrayType array =
+                        new ArrayType(of(type.elementType()), type.elementType().oid());
+                yield type.firstIndex() == 0 ? new VectorType(array, type.isVector()) : array;
+            }
         };
     }
 }

@@ -80,6 +80,10 @@ final class ZoneDatabase extends ZoneRulesProvider {
         return end < 0 ? null : ZoneId.of(zone.getId().substring(0, end));
     }
 
+    static List<String> names() {
+        return NAMES.values().stream().sorted().toList();
+    }
+
     static @Nullable ZoneId find(String lowerCaseName) {
         String name = NAMES.get(lowerCaseName);
         return name == null ? null : ZoneId.of(PREFIX + name);

@@ -64,6 +64,12 @@ public sealed interface Command extends Statement {
     /** Discards {@code all}, {@code plans}, {@code sequences} or {@code temp}. */
     record Discard(String what) implements Command {}
 
+    /** LOCK in ACCESS SHARE mode. */
+    record Lock(List<Name> relations) implements Command {}
+
+    /** No session listens, but pools send it when they take a connection back. */
+    record Unlisten() implements Command {}
+
     /** The name is null for ALL. */
     record Deallocate(@Nullable String name) implements Command {}
 }

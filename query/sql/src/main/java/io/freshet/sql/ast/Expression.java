@@ -71,6 +71,9 @@ public sealed interface Expression {
 
     record Row(List<Expression> fields) implements Expression {}
 
+    /** {@code (row).name}, or with a null name {@code (row).*}. */
+    record FieldOf(Expression row, @Nullable String name) implements Expression {}
+
     record Array(List<Expression> elements) implements Expression {}
 
     record ArrayOf(Query query) implements Expression {}

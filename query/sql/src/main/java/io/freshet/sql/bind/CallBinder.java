@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -9,17 +10,13 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.SetFunctions;
-import io.freshet.expr.resolve.CastContext;
-import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
 import io.freshet.sql.ast.Expression.CallOptions;
 import io.freshet.sql.ast.Name;
-import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,18 +50,11 @@ final class CallBinder {
             return aggregates().bind(call);
         } else if (session.isPresent() && !(name.equals("statement_timestamp") && context.definesView())) {
             requirePlain(call);
-            List<Expr> arguments =
-                    sessionArguments(function, call.arguments(), session.get().parameters());
-            return context.sessionCall(
-                    new SessionCall(schema, name, arguments, session.get().result()));
-        } else if (function.toString().equals("information_schema._pg_expandarray")
-                && call.arguments().size() == 1) {
-            // Drivers read keys with it. Its record of value and position is an array of two.
-            Expr array = expressions.bind(call.arguments().getFirst());
-            Expr places =
-                    new TableFunctions(context, scope).array("generate_subscripts", List.of(array, Exprs.int4(1)));
-            return context.resolver.array(List.of(
-                    element(new TableFunctions(context, scope).array("unnest", List.of(array))), element(places)));
+            return new SystemCalls(context)
+                    .session(schema, function, session.get(), expressions.bindAll(call.arguments()));
+        } else if (schema.equals(TableFunctions.STANDARD_SCHEMA)) {
+            requirePlain(call);
+            return ofInformationSchema(call);
         } else if (!schema.equals(Relations.SYSTEM_SCHEMA)) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist");
         } else if (call.options().over() != null) {
@@ -101,22 +91,10 @@ final class CallBinder {
                     ? new Expr.Coalesce(expressions.guards().coalesce(operands), type)
                     : first;
         }
-        Optional<Expression> macro = context.environment.system().macro(name, arguments.size());
-        if (macro.isPresent()
-                && (context.hasSession() || Builtins.signatures(name).isEmpty())) {
+        Optional<Expr> ofCatalog = new SystemCalls(context).catalog(schema, name, arguments);
+        if (ofCatalog.isPresent()) {
             requirePlain(call);
-            boolean byName = name.matches("pg_get_viewdef|pg_\\w+_size")
-                    && (arguments.getFirst().type().kind().isString()
-                            || (arguments.getFirst() instanceof Expr.Literal(Datum.Bytes text, SqlType _)
-                                    && !text.text().matches("\\d+")));
-            return expressions.expand(
-                    name + "()",
-                    macro.get(),
-                    !byName
-                            ? arguments
-                            : Lists.concat(
-                                    List.of(expressions.castToName(arguments.getFirst(), "regclass")),
-                                    arguments.subList(1, arguments.size())));
+            return ofCatalog.get();
         }
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));
@@ -153,22 +131,59 @@ final class CallBinder {
         return ExplicitCollations.keptBy(scope.level().sets.element(array, context.ids));
     }
 
-    /** The arguments of a function that the session evaluates before the query runs. */
-    List<Expr> sessionArguments(Name function, List<Expression> written, List<SqlType> types) {
-        List<Expr> arguments = new ArrayList<>();
-        for (Expr argument : expressions.bindAll(written)) {
-            SqlType type = types.get(arguments.size());
-            if (!Exprs.columns(argument).isEmpty()) {
-                throw SqlException.unsupported("a column or subquery as an argument of " + function + "()");
+    /** The only rows that have fields are those of set-returning functions. */
+    Expr field(Expression.FieldOf selection) {
+        String name = selection.name();
+        if (!(selection.row() instanceof Call) && ("x".equals(name) || "n".equals(name))) {
+            Expr pair = expressions.bind(selection.row());
+            if (pair.type().isArray()) {
+                return context.resolver.subscript(pair, Exprs.int4("x".equals(name) ? 1 : 2));
             }
-            if (!Resolver.canCast(argument.type(), type, CastContext.IMPLICIT)) {
-                throw new SqlException(
-                        SqlState.UNDEFINED_FUNCTION,
-                        "function " + function + " does not exist for an argument of type " + argument.type());
-            }
-            arguments.add(context.resolver.cast(argument, type, CastContext.IMPLICIT));
         }
-        return arguments;
+        if (name == null) {
+            throw SqlException.unsupported("a whole-row reference");
+        }
+        Field field = Namespace.find(fieldsOf(selection.row()), name);
+        if (field == null) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN, "could not identify column \"" + name + "\" in record data type");
+        }
+        return field.value();
+    }
+
+    List<Field> fieldsOf(Expression row) {
+        if (!(row instanceof Call call)
+                || TableFunctions.outputs(call.function()).size() < 2) {
+            throw SqlException.unsupported("selecting a field of a composite value");
+        }
+        requirePlain(call);
+        List<Expr> arguments = expressions.bindAll(call.arguments());
+        return Lists.map(
+                TableFunctions.outputs(call.function()),
+                output -> new Field(
+                        Check.notNull(output.name(), "the column's name"),
+                        element(context.resolver.setColumn(call.function().name(), output, arguments))));
+    }
+
+    /** Two of these take a row of {@code pg_attribute} and one of its type, to see through a domain. No column here has one. */
+    private Expr ofInformationSchema(Call call) {
+        String name = call.function().name();
+        if (name.equals("_pg_expandarray")) {
+            // Drivers read keys with it. As one value, its record is an array of two.
+            return context.resolver.array(Field.values(fieldsOf(call)));
+        }
+        if (name.matches("_pg_truetyp(id|mod)") && call.arguments().size() == 2) {
+            List<String> attribute = switch (call.arguments().getFirst()) {
+                case Expression.Star(List<String> qualifier) -> qualifier;
+                case Expression.ColumnName(List<String> _, String alias) -> List.of(alias);
+                default -> throw SqlException.unsupported("a row as a value");
+            };
+            return scope.column(attribute, name.replace("_pg_true", "att"));
+        }
+        return new SystemCalls(context)
+                .catalog(TableFunctions.STANDARD_SCHEMA, name, expressions.bindAll(call.arguments()))
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_FUNCTION, "function " + call.function() + " does not exist"));
     }
 
     private static void requirePlain(Call call) {

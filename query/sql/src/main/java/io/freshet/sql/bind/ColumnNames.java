@@ -28,7 +28,7 @@ final class ColumnNames {
             case Expression.Case _ -> "case";
             case Expression.Subscript subscript -> of(subscript.array());
             case Expression.Slice slice -> of(slice.array());
-            case Expression.Cast(Expression _, TypeName type) when type.namesObjects() -> type.bareName();
+
             case Expression.Cast(Expression _, TypeName type) ->
                 SqlType.isNamed(type.name())
                         ? SqlType.named(type.name(), type.modifiers()).kind().catalogName()
@@ -43,6 +43,7 @@ final class ColumnNames {
         return switch (expression) {
             case Expression.ColumnName column -> column.name();
             case Expression.Call call -> call.function().name();
+            case Expression.FieldOf field -> field.name();
             case Expression.Exists _ -> "exists";
             case Expression.Array _, Expression.ArrayOf _ -> "array";
             case Expression.Subquery(Query query) -> subqueries.get(query);

@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -55,8 +56,8 @@ final class Context {
     /** Whether it matters which database each column comes from. */
     final boolean tracesOrigins;
 
-    /** The columns that PostgreSQL has in the system relations that the statement reads. */
-    final Set<String> systemColumns = new HashSet<>();
+    /** The OID of each system relation that the statement reads, by the scan's first column. */
+    final Map<Expr, Long> tableOids = new HashMap<>();
 
     final WholeRows rows = new WholeRows();
     final DeadBranches deadBranches = new DeadBranches(this);
@@ -103,6 +104,7 @@ final class Context {
 
     private final int parameters;
     private final List<SessionCall> sessionCalls = new ArrayList<>();
+    private final Map<SessionCall, Integer> catalogCalls = new HashMap<>();
     private @Nullable String storedIn;
     private long repeatedNodes;
 
@@ -125,6 +127,7 @@ final class Context {
         this.tracesOrigins = databases.disagree();
         this.resolver = new Resolver(declared, databases.conventions(environment.zone(), ids::defaultOf));
         this.resolver.readLiteralsIn(environment.literalZone());
+        this.resolver.findNamesBy((value, type) -> new SystemCalls(this).toObjectName(value, type));
         this.parameters = Math.max(declared.size(), highestParameter);
     }
 
@@ -201,8 +204,13 @@ final class Context {
 
     Expr sessionCall(SessionCall call) {
         requireSession(call.name() + "()");
-        sessionCalls.add(call);
-        return new Expr.Param(parameters + sessionCalls.size() - 1, call.type());
+        int known = call.readsCatalog()
+                ? catalogCalls.computeIfAbsent(call, _ -> sessionCalls.size())
+                : sessionCalls.size();
+        if (known == sessionCalls.size()) {
+            sessionCalls.add(call);
+        }
+        return new Expr.Param(parameters + known, call.type());
     }
 
     /** Accounts for an operand that is about to be written out several times. */

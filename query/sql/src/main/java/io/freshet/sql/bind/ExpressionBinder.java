@@ -2,10 +2,10 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.CatalogTypes;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.resolve.CastContext;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionBinder {
     static final Expr NULL = Exprs.nullOf(SqlType.UNKNOWN);
 
-    private static final int MAX_USES_IN_MACRO = 2;
     private static final int MAX_DIMENSIONS = 6;
 
     private final Context context;
@@ -34,15 +33,8 @@ final class ExpressionBinder {
     private final Scope scope;
     private final Comparisons comparisons;
 
-    /** What the parameters stand for, in a macro's body. */
-    private final List<Expr> macroArguments;
-
     ExpressionBinder(Context context, Scope scope) {
-        this(context, scope, List.of());
-    }
 
-    private ExpressionBinder(Context context, Scope scope, List<Expr> macroArguments) {
-        this.macroArguments = macroArguments;
         this.context = context;
         this.resolver = context.resolver;
         this.scope = scope;
@@ -86,9 +78,7 @@ final class ExpressionBinder {
             case Expression.ArrayOf(Query query) ->
                 subquery(expression, SqlType.UNKNOWN, () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
-            case Expression.Cast(Expression operand, TypeName type)
-            when type.namesObjects() -> castToName(bind(operand), type.bareName());
-            case Expression.Cast(Expression operand, TypeName type) -> cast(operand, context.databases.type(type));
+            case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type(type));
             case Expression.Collate(Expression operand, String collation) -> context.collate(bind(operand), collation);
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, List<Expression> indexes) ->
@@ -97,6 +87,7 @@ final class ExpressionBinder {
                 resolver.function(
                         Builtins.SLICE, List.of(bind(slice.array()), index(slice.first()), index(slice.last())));
             case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
+            case Expression.FieldOf field -> new CallBinder(context, scope, this).field(field);
             case Expression.Star _ -> throw SqlException.unsupported("a whole-row reference");
             case Expression.Row _ -> throw SqlException.unsupported("a row as a value");
             case Expression.Default _ ->
@@ -106,9 +97,23 @@ final class ExpressionBinder {
 
     private Expr column(List<String> qualifier, String name) {
         Namespace.Range whole = qualifier.isEmpty() ? scope.wholeRow(name) : null;
+        Expr oid = name.equals("tableoid") ? tableOid(qualifier) : null;
+        if (oid != null) {
+            return oid;
+        }
         return whole == null
-                ? scope.column(qualifier, name, context.systemColumns)
+                ? scope.column(qualifier, name)
                 : context.rows.scalar(whole).orElseThrow(() -> SqlException.unsupported("a whole-row reference"));
+    }
+
+    /** Of the hidden columns, only this one is there, and only in the system relations. */
+    private @Nullable Expr tableOid(List<String> qualifier) {
+        List<Namespace.Range> ranges = qualifier.isEmpty() ? scope.names().ranges() : List.of(scope.range(qualifier));
+        List<Field> fields = ranges.size() == 1 ? ranges.getFirst().fields() : List.of();
+        Long oid = fields.isEmpty()
+                ? null
+                : context.tableOids.get(fields.getFirst().value());
+        return oid == null ? null : context.rows.unlessPadded(fields, new Expr.Literal(Datum.of(oid), SqlType.OID));
     }
 
     /** Several subscripts of an array are its dimensions, and it has only one. */
@@ -173,6 +178,8 @@ final class ExpressionBinder {
                         qualifier.isEmpty()
                                 ? scope.names().fields()
                                 : scope.range(qualifier).fields());
+            } else if (item.value() instanceof Expression.FieldOf(Expression row, String name) && name == null) {
+                fields.addAll(new CallBinder(context, scope, this).fieldsOf(row));
             } else {
                 Expr value = bind(item.value());
                 fields.add(new Field(item.alias() != null ? item.alias() : context.names.of(item.value()), value));
@@ -209,42 +216,23 @@ final class ExpressionBinder {
         return new SubqueryBinder(context, scope);
     }
 
-    /** Binds a macro's body, with these for its parameters. */
-    Expr expand(String name, Expression body, List<Expr> arguments) {
-        context.requireSession(name);
-        arguments.forEach(argument -> context.repeated(argument, MAX_USES_IN_MACRO));
-        return new ExpressionBinder(context, scope, arguments).bind(body);
-    }
-
-    /** A cast to {@code regclass} or its like turns a name into an OID, and an OID into a name. */
-    Expr castToName(Expr value, String type) {
-        if (type.equals("regproc")
-                && value instanceof Expr.Literal(Datum.Bytes name, SqlType _)
-                && PostgresCatalog.overloads(name.text().replace("pg_catalog.", ""))
-                        .isEmpty()) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function \"" + name.text() + "\" does not exist");
+    private SqlType type(TypeName name) {
+        SqlType ofCatalogs = name.ofCatalogs().orElse(null);
+        if (ofCatalogs == null) {
+            return context.databases.type(name);
         }
-        boolean isNumber = value.type().kind().category() == 'N';
-        String macro = (isNumber ? "oid::" : "text::") + type;
-        return expand(
-                type,
-                context.environment
-                        .system()
-                        .macro(macro, 1)
-                        .orElseThrow(() -> SqlException.unsupported("this cast to " + type)),
-                List.of(value));
+        context.requireSession(name.bareName());
+        return ofCatalogs;
     }
 
     private Expr parameter(int number) {
-        if (macroArguments.isEmpty() && context.arguments != null) {
+        if (context.arguments != null) {
             if (number > context.arguments.size()) {
                 throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
             }
             return context.arguments.get(number - 1);
         }
-        if (number <= macroArguments.size()) {
-            return macroArguments.get(number - 1);
-        }
+
         context.requireSession("a parameter");
         return resolver.parameter(number - 1);
     }
@@ -325,6 +313,6 @@ final class ExpressionBinder {
         } else {
             value = bind(operand);
         }
-        return resolver.cast(value, type, CastContext.EXPLICIT);
+        return resolver.cast(value, CatalogTypes.castFrom(value.type(), type), CastContext.EXPLICIT);
     }
 }

@@ -19,6 +19,8 @@ import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Query;
@@ -296,6 +298,10 @@ final class FunctionCalls {
         function.query().references().forEach(References::checkKnown);
         UnaryOperator<ViewDef> replanned = References.replannedIn(context);
         List<Reference> meanings = new KnownEnums(context.catalog()).withPresentIds(function.query(), replanned);
+        Set<Long> outerScans = Set.copyOf(context.scanned);
+        List<Need> outerNeeds = List.copyOf(context.needs);
+        context.scanned.clear();
+        context.needs.clear();
         context.text = new BoundText(function.query().wording());
         context.references = new References(context, meanings, replanned, References.Purpose.INLINING);
         try {
@@ -316,6 +322,14 @@ final class FunctionCalls {
         } finally {
             context.text = outerText;
             context.references = outerReferences;
+            // Under whatever view it is called, it reads with the rights of the statement's own role.
+            context.scanned.forEach(id -> context.callersNeeds.add(new Need(Privilege.SELECT, id)));
+            context.callersNeeds.addAll(context.needs);
+            context.lent.addAll(context.scanned);
+            context.scanned.clear();
+            context.scanned.addAll(outerScans);
+            context.needs.clear();
+            context.needs.addAll(outerNeeds);
         }
     }
 

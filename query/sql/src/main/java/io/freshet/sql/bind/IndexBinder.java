@@ -70,7 +70,7 @@ final class IndexBinder {
 
     /** As PostgreSQL does: {@code view_a_b_idx}, with a number if that is taken. */
     private String chooseName(ViewDef view, List<IndexDef.Key> keys) {
-        String stem = view.name() + "_" + String.join("_", Lists.map(keys, IndexDef.Key::column));
+        String stem = view.qualifiedName().name() + "_" + String.join("_", Lists.map(keys, IndexDef.Key::column));
         while (stem.getBytes(StandardCharsets.UTF_8).length > MAX_STEM_BYTES) {
             stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
         }

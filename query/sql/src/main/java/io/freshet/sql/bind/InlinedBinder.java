@@ -197,6 +197,10 @@ final class InlinedBinder {
 
     private InlinedQuery stored(String sql, Plan plan, boolean renamesColumns) {
         for (SessionCall call : context.sessionCalls()) {
+            if (call.name().equals(SessionCall.ON_DEMAND)) {
+                throw SqlException.unsupported(
+                        "a function of the session that acts, or takes a column, in a view or function");
+            }
             if (ACTING.contains(call.name())) {
                 throw SqlException.unsupported(call.name() + "() in a view or function");
             }

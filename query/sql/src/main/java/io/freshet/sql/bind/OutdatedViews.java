@@ -2,6 +2,7 @@ package io.freshet.sql.bind;
 
 import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
+import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ public final class OutdatedViews {
                         && view.failure() == null
                         && (new FollowedTables(catalog).usesAlteredRows(view.plan())
                                 || holdsReplacedQueries(view, editions)
+                                || readsRetired(view, catalog)
                                 || enums.hasChangedCast(view)))
                 .forEach(view -> sets.add(List.of(view)));
         sets.addAll(connect(
@@ -49,6 +51,14 @@ public final class OutdatedViews {
     /** A replacement of a plain view or function takes its users along, but that may be given up, and another may have raced it. */
     static boolean holdsReplacedQueries(ViewDef view, Set<Long> editions) {
         return !editions.containsAll(view.words().editions());
+    }
+
+    /** Earlier releases could switch a view's input without it, while it was being replaced itself. */
+    static boolean readsRetired(ViewDef view, Catalog catalog) {
+        return view.plan().find(Plan.ViewScan.class).stream()
+                .anyMatch(scan -> catalog.viewOfRelation(scan.relation())
+                        .filter(input -> input.id() != scan.viewId())
+                        .isPresent());
     }
 
     private static Collection<List<ViewDef>> connect(List<ViewDef> views) {

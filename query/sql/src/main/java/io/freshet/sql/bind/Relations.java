@@ -63,10 +63,16 @@ final class Relations {
             Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
             if (system.isPresent()) {
                 context.requireSession(name.toString());
-                context.systemColumns.addAll(PostgresCatalog.columnsOf(schema, name.name()));
+
                 context.text.mention(name, use, full, null);
                 Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
-                return input(schema, name.name(), scan, system.get());
+                Input rows = input(schema, name.name(), scan, system.get());
+                context.environment
+                        .system()
+                        .oidOf(schema, name.name())
+                        .ifPresent(oid ->
+                                context.tableOids.put(rows.rel().columns().getFirst(), oid));
+                return rows;
             }
             CatalogObject found = Catalog.SYSTEM_SCHEMAS.contains(schema)
                     ? null

@@ -134,7 +134,8 @@ public final class Replanner {
         if (!first.isOfThisDialect()) {
             return replanner.changesTo(views);
         }
-        if (OutdatedViews.holdsReplacedQueries(first, OutdatedViews.editionsIn(catalog))) {
+        if (OutdatedViews.holdsReplacedQueries(first, OutdatedViews.editionsIn(catalog))
+                || OutdatedViews.readsRetired(first, catalog)) {
             return new Replanner(catalog, view -> view.id() == first.id(), "can't follow what it uses", check, newIds)
                     .changesTo(catalog.views());
         }
@@ -249,7 +250,7 @@ public final class Replanner {
     private boolean needsPlanning(ViewDef view) {
         boolean inputChanged = false;
         for (Plan.ViewScan scan : view.plan().find(Plan.ViewScan.class)) {
-            ViewDef input = catalog.view(scan.viewId()).orElseThrow();
+            ViewDef input = catalog.viewOfRelation(scan.relation()).orElseThrow();
             ViewDef coming = nextOf(input);
             inputChanged |= !coming.columns().equals(input.columns())
                     || !ColumnDef.labelIds(coming.types()).equals(ColumnDef.labelIds(input.types()));

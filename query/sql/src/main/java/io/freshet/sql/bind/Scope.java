@@ -6,7 +6,6 @@ import io.freshet.expr.Expr;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The names that are visible at a place in a statement: its own level's, then those of the queries around it. */
@@ -37,8 +36,7 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
         return table != null || parent == null ? table : parent.table(name);
     }
 
-    /** A name that is {@code lacking} is one of PostgreSQL's own columns, and so no mistake. */
-    Expr column(List<String> qualifier, String name, Set<String> lacking) {
+    Expr column(List<String> qualifier, String name) {
         Field field = qualifier.isEmpty()
                 ? bareColumn(name)
                 : Namespace.find(range(qualifier).fields(), name);
@@ -46,7 +44,7 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
             return field.value();
         }
 
-        if (lacking.contains(name) || name.matches("ctid|tableoid|[xc](min|max)")) {
+        if (name.matches("ctid|tableoid|[xc](min|max)")) {
             throw SqlException.unsupported("the system column " + name);
         }
         String written = qualifier.isEmpty() ? "\"" + name + "\"" : qualifier.getLast() + "." + name;

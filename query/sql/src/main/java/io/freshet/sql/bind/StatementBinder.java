@@ -3,9 +3,12 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.SetFunctions;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
@@ -53,6 +56,15 @@ public final class StatementBinder {
                         parsed.parameters(),
                         context -> context.prepared(
                                 new StatementBinder(context).bind(statement), FirstRow.computed(statement, context))));
+    }
+
+    public static boolean isBuiltIn(String name) {
+        return !Builtins.signatures(name).isEmpty()
+                || !SetFunctions.outputs(name).isEmpty()
+                || AggregateBinder.isAggregate(name)
+                || WindowBinder.isWindowFunction(name)
+                || Comparison.ofSymbol(name) != null
+                || name.matches("now|transaction_timestamp|pg_typeof|row_to_json");
     }
 
     public static SqlType type(TypeName name, Catalog catalog) {

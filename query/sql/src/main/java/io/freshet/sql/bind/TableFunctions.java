@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 
 /** Binds the functions that stand in FROM: the session's own, the set-returning ones, and any other as one row. */
 final class TableFunctions {
+    static final String STANDARD_SCHEMA = "information_schema";
 
     private final Context context;
     private final Resolver resolver;
@@ -51,8 +52,11 @@ final class TableFunctions {
                 .tableFunction(schema, name.name(), call.arguments().size());
         if (function.isPresent()) {
             context.requireSession(name + "()");
-            List<Expr> arguments = new CallBinder(context, scope, expressions)
-                    .sessionArguments(name, call.arguments(), function.get().parameters());
+            List<Expr> arguments = new SystemCalls(context)
+                    .constants(
+                            name,
+                            expressions.bindAll(call.arguments()),
+                            function.get().parameters());
             List<ColumnDef> columns = function.get().columns();
             Plan scan = new Plan.SystemScan(schema, name.name(), arguments, ColumnDef.types(columns));
             return new Relations(context).input(null, name.name(), scan, columns);
@@ -67,8 +71,7 @@ final class TableFunctions {
                 return given.get();
             }
         }
-        List<SetFunctions.Output> outputs =
-                schema.equals(Relations.SYSTEM_SCHEMA) ? SetFunctions.outputs(name.name()) : List.of();
+        List<SetFunctions.Output> outputs = outputs(name);
         Selection rows = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
         Rel rel = rows.rel();
         int width = rel.columns().size() - 1;
@@ -86,6 +89,14 @@ final class TableFunctions {
         }
         List<Field> fields = Field.zip(Lists.append(names, "ordinality"), shown);
         return new Input(rel, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())), rows.order());
+    }
+
+    /** The columns of a built-in set-returning function, or none. */
+    static List<SetFunctions.Output> outputs(Name name) {
+        String home = name.name().startsWith("_pg_") ? STANDARD_SCHEMA : Relations.SYSTEM_SCHEMA;
+        return home.equals(Objects.requireNonNullElse(name.schema(), Relations.SYSTEM_SCHEMA))
+                ? SetFunctions.outputs(name.name())
+                : List.of();
     }
 
     /** The array of a set-returning function that has one column. */

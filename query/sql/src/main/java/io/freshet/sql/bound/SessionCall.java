@@ -9,4 +9,15 @@ import java.util.List;
  *
  * @param arguments they read no column, but may read parameters and earlier calls
  */
-public record SessionCall(String schema, String name, List<Expr> arguments, SqlType type) {}
+public record SessionCall(String schema, String name, List<Expr> arguments, SqlType type) {
+    /** Gives the handle through which rows call the functions of the catalog. */
+    public static final String CATALOG = "$catalog";
+
+    /** Gives the handle through which rows ask for calls that the session makes only once the result turns out to need them. */
+    public static final String ON_DEMAND = "$on_demand";
+
+    /** Whether it only reads the catalog, and so gives the same throughout a statement. */
+    public boolean readsCatalog() {
+        return name.equals(CATALOG) || name.endsWith(")");
+    }
+}

@@ -2,9 +2,9 @@ package io.freshet.sql.bound;
 
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
-import io.freshet.sql.ast.Expression;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The relations and functions that the caller computes itself. One-off statements may use them, but views may not. A
@@ -16,6 +16,11 @@ public interface SystemObjects {
     /** The columns of a relation such as {@code freshet.views}. It is read by a {@code Plan.SystemScan}. */
     default Optional<List<ColumnDef>> relation(String schema, String name) {
         return Optional.empty();
+    }
+
+    /** The OID under which {@code pg_class} lists a relation, if it does. */
+    default OptionalLong oidOf(String schema, String name) {
+        return OptionalLong.empty();
     }
 
     /** A function for FROM, such as {@code freshet.changes}. It is read by a {@code Plan.SystemScan}. */
@@ -32,14 +37,26 @@ public interface SystemObjects {
     }
 
     /**
-     * A function that stands for an expression, in which {@code $1} is its first argument. A cast to a type such as
-     * {@code regclass} is looked up as {@code text::regclass} or {@code oid::regclass}, by the type of its operand.
+     * The overloads of a function that reads the catalog, and may be applied to each row. A cast to {@code regclass} or
+     * {@code regclass[]} is a function of that name.
      */
-    default Optional<Expression> macro(String name, int arguments) {
-        return Optional.empty();
+    default List<CatalogFunction> catalogFunctions(String schema, String name) {
+        return List.of();
     }
 
     record TableFunction(List<SqlType> parameters, List<ColumnDef> columns) {}
 
-    record SessionFunction(List<SqlType> parameters, SqlType result) {}
+    /**
+     * What a function of the session takes and gives.
+     *
+     * @param acts whether it has an effect outside the session, and so must be called only if a row needs it
+     */
+    record SessionFunction(List<SqlType> parameters, SqlType result, boolean acts) {}
+
+    /**
+     * One overload of a function of the catalog.
+     *
+     * @param signature names the overload in a call, as in {@code pg_get_viewdef(oid, bool)}
+     */
+    record CatalogFunction(String signature, List<SqlType> parameters, SqlType result) {}
 }

@@ -6,10 +6,12 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The general way to unnest, after Neumann and Kemper's "Unnesting Arbitrary Queries": take the distinct values that the
@@ -22,6 +24,9 @@ final class Domain {
     private final BitSet bound;
     private final Hazards hazards;
     private final ColumnIds ids;
+
+    /** Whether it is being pushed into a recursion's step, whose own rows bring their domain's row along. */
+    private boolean inStep;
 
     private Domain(Rel values, boolean guarded, ColumnIds ids) {
         this.hazards = new Hazards(values.columnSet(), guarded);
@@ -58,7 +63,7 @@ final class Domain {
 
     /** What is lifted is computed for all its rows, and not only the domain's, so none of its keys and conditions may fail. */
     private Optional<Unnested> lift(Rel rel) {
-        return hazards.areIn(rel) ? Optional.empty() : new Lifter(bound, ids).lift(rel);
+        return hazards.areIn(rel) || carriesDomain(rel) ? Optional.empty() : new Lifter(bound, ids).lift(rel);
     }
 
     private Rel pushAs(List<Column> copies, Rel rel) {
@@ -78,13 +83,38 @@ final class Domain {
                 Partitioning.within(columns, rel, push(rel.step().inputs().getFirst()));
             case Step.Union(List<Rel> branches) ->
                 Rel.union(Lists.map(branches, this::push), Lists.concat(rel.columns(), columns));
-            case Step.Recursive _ -> throw SqlException.unsupported("WITH RECURSIVE that refers to an outer query");
+            case Step.Recursive recursive -> recursion(rel, recursive);
+            case Step.Leaf(Plan.RecursiveScan _) -> {
+                List<Column> widened = Lists.concat(rel.columns(), columns);
+                Rel scan = Rel.scan(new Plan.RecursiveScan(Lists.map(widened, Column::type)), List.of(), ids);
+                yield scan.project(scan.columns(), widened);
+            }
             case Step.Leaf _ -> throw new IllegalStateException("a leaf has no free column");
         };
     }
 
     private boolean standsAlone(Rel side) {
-        return !side.dependsOn(bound) && !hazards.areIn(side);
+        return !side.dependsOn(bound) && !hazards.areIn(side) && !carriesDomain(side);
+    }
+
+    private boolean carriesDomain(Rel rel) {
+        return inStep && rel.readsRecursion();
+    }
+
+    /** One recursion runs for all the domain's rows. Their columns go before the origin, which is the base's last. */
+    private Rel recursion(Rel rel, Step.Recursive recursive) {
+        if (values.readsRecursion() || inStep) {
+            throw SqlException.unsupported("WITH RECURSIVE that refers to the rows of another");
+        }
+        int width = recursive.step().columns().size();
+        UnaryOperator<List<Column>> widened =
+                own -> Lists.concat(Lists.concat(own.subList(0, width), columns), own.subList(width, own.size()));
+        Rel base = push(recursive.base()).keep(widened.apply(recursive.base().columns()));
+        inStep = true;
+        Rel step = push(recursive.step());
+        inStep = false;
+        return Rel.of(
+                new Step.Recursive(base, step, recursive.distinct(), recursive.rounds()), widened.apply(rel.columns()));
     }
 
     private Rel join(Step.Join join) {

@@ -123,7 +123,7 @@ public final class Rel {
         return size < MAX_SIZE / 16 && !readsRecursion();
     }
 
-    private boolean readsRecursion() {
+    boolean readsRecursion() {
         return switch (step) {
             case Step.Leaf(Plan plan) -> plan instanceof Plan.RecursiveScan;
             case Step.Recursive _ -> false;

@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.List;
@@ -208,6 +209,27 @@ final class CommandParser {
                 new Command.Discard(in.label().replace("temporary", "temp"));
             default -> throw in.syntaxError();
         };
+    }
+
+    /** The weakest mode only asks that the definitions stay as they are. The others would keep writers out. */
+    Command lock() {
+        in.accept("table");
+        List<Name> relations = in.commaList(() -> {
+            in.accept("only");
+            return in.qualifiedName();
+        });
+        if (!in.accept("in", "access", "share", "mode")) {
+            throw SqlException.unsupported("LOCK in any mode but ACCESS SHARE");
+        }
+        in.accept("nowait");
+        return new Command.Lock(relations);
+    }
+
+    Command unlisten() {
+        if (!in.accept("*")) {
+            in.name();
+        }
+        return new Command.Unlisten();
     }
 
     Command deallocate() {

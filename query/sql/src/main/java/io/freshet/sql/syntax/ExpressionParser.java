@@ -215,7 +215,7 @@ final class ExpressionParser {
     private Expression subscript(Expression array) {
         List<Expression> indexes = new ArrayList<>();
         while (in.accept("[")) {
-            Expression index = in.sees(":") ? new Numeral("1") : expression();
+            Expression index = in.sees(":") ? new Numeral("0") : expression();
             if (in.accept(":")) {
                 return slice(array, index, indexes.isEmpty());
             }

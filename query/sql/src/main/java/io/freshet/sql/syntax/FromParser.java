@@ -133,7 +133,7 @@ final class FromParser {
     /** These give one value, and can't be read as a name with a list of arguments. */
     private boolean seesKeywordFunction() {
         String word = in.peek().syntax();
-        return word.matches("current_(date|timestamp|user|role|catalog)|local(time|timestamp)|session_user|user")
+        return word.matches("current_(date|timestamp|user|role|catalog|schema)|local(time|timestamp)|session_user|user")
                 || (in.peek(1).is("(") && word.matches("cast|extract|left|overlay|position|right|substring|trim"));
     }
 

@@ -111,14 +111,8 @@ final class OperandParser {
         if (fields.size() == 2 && in.accept("overlaps")) {
             return overlaps(fields);
         }
-        if (fields.size() == 1 && (in.sees(".", "x") || in.sees(".", "n"))) {
-            // The only record there is comes from _pg_expandarray, and is an array of these two fields.
-            in.next();
-            return new Expression.Subscript(
-                    fields.getFirst(), List.of(new Expression.Numeral(in.next().is("x") ? "1" : "2")));
-        }
-        if (in.sees(".")) {
-            throw SqlException.unsupported("selecting a field of a composite value");
+        if (fields.size() == 1 && in.accept(".")) {
+            return new Expression.FieldOf(fields.getFirst(), in.accept("*") ? null : in.label());
         }
         return fields.size() == 1 ? fields.getFirst() : new Expression.Row(fields);
     }

@@ -28,12 +28,10 @@ public final class Parser {
             "import",
             "listen",
             "load",
-            "lock",
             "merge",
             "notify",
             "reindex",
             "security",
-            "unlisten",
             "vacuum");
 
     private final Tokens in;
@@ -147,6 +145,8 @@ public final class Parser {
             case "fetch", "move" -> () -> commands.fetch(keyword.equals("move"));
             case "close" -> () -> new Command.Close(commands.nameOrAll());
             case "discard" -> commands::discard;
+            case "lock" -> commands::lock;
+            case "unlisten" -> commands::unlisten;
             case "deallocate" -> commands::deallocate;
             case "copy" -> streams::copy;
             case "subscribe" -> streams::subscribe;

@@ -8,7 +8,9 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ public final class Job {
     private final List<Consumer<SqlError>> commits = new ArrayList<>(0);
     private final List<Runnable> afterFailure = new ArrayList<>(0);
     private boolean committed;
+    private @Nullable Map<Class<?>, Object> locals;
     private @Nullable Runnable whenHeldUp;
 
     public Job(Env env) {
@@ -40,6 +43,20 @@ public final class Job {
     /** The memory that the job holds. Any thread may add to it, and it is given back when the job is cancelled. */
     public Claim memory() {
         return memory;
+    }
+
+    /** The job's own object of this class, which is made when it is first asked for. */
+    public <T> T local(Class<T> kind, Supplier<T> make) {
+        if (locals == null) {
+            locals = new HashMap<>();
+        }
+        // Making one may need another.
+        Object known = locals.get(kind);
+        if (known == null) {
+            known = make.get();
+            locals.put(kind, known);
+        }
+        return kind.cast(known);
     }
 
     /** A future for the caller to complete on the loop. It fails if the job is cancelled first. */

@@ -171,6 +171,10 @@ public final class Cluster {
         return new SqlException(SqlState.UNDEFINED_TABLE, "a view was renamed or replaced as it was read");
     }
 
+    public long maxConnections() {
+        return maxConnections;
+    }
+
     public boolean isOverConnectionLimit() {
         return meters.connections().get() > maxConnections;
     }

@@ -118,11 +118,11 @@ record ViewRequest(
                 cluster,
                 user,
                 user.settings(Map.of(Setting.ROLE.sqlName(), Setting.ROLE.initial()), planned::catalog),
-                0,
                 () -> {
                     throw SqlException.unsupported("over HTTP, a view that asks about its transaction or the catalog");
                 },
-                () -> now);
+                () -> now,
+                null);
         List<Datum> results = new ArrayList<>();
         Bindings bindings = new Bindings(results, now);
         Iterator<SessionCall> calls = planned.prepared().sessionCalls().iterator();

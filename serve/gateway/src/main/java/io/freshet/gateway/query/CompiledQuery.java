@@ -184,7 +184,13 @@ public final class CompiledQuery {
                         filter);
             }
             case Plan.SystemScan scan ->
-                new Input.Computed(scan.schema(), scan.name(), compile(scan.arguments()), width, filter);
+                new Input.Computed(
+                        scan.schema(),
+                        scan.name(),
+                        compile(scan.arguments()),
+                        plus(leaf.read, List.of(leaf.filter)),
+                        width,
+                        filter);
             case Plan.Values values ->
                 new Input.Values(
                         values.rows().stream().map(CompiledQuery::compile).toList(), width, filter);

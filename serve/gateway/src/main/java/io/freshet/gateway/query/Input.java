@@ -6,6 +6,7 @@ import io.freshet.plan.SortKey;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;
+import java.util.BitSet;
 import java.util.List;
 
 /** A leaf of a query with its filter. Each gives rows with all the leaf's columns, though unread ones may be NULL. */
@@ -35,7 +36,8 @@ sealed interface Input {
         }
     }
 
-    record Computed(String schema, String name, List<Evaluator> arguments, int width, Evaluator filter)
+    /** A system relation, of which only these columns are read. */
+    record Computed(String schema, String name, List<Evaluator> arguments, BitSet columns, int width, Evaluator filter)
             implements Input {}
 
     record Values(List<List<Evaluator>> rows, int width, Evaluator filter) implements Input {}

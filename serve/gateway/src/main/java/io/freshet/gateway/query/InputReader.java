@@ -262,8 +262,8 @@ final class InputReader {
                                             : readReplica(table, at.moment()));
                         case Input.Computed relation ->
                             job.evaluate(() -> values(relation.arguments()))
-                                    .thenCompose(arguments ->
-                                            system.open(job, relation.schema(), relation.name(), arguments))
+                                    .thenCompose(arguments -> system.open(
+                                            job, relation.schema(), relation.name(), arguments, relation.columns()))
                                     .thenCompose(rows ->
                                             plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
                         case Input.Values values ->

@@ -3,6 +3,7 @@ package io.freshet.gateway.query;
 import io.freshet.expr.Datum;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowSource;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,9 +11,10 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface SystemRows {
     /** For a query that is known to read none. */
-    SystemRows NONE = (_, schema, name, _) -> {
+    SystemRows NONE = (_, schema, name, _, _) -> {
         throw new IllegalStateException("unexpected scan of " + schema + "." + name);
     };
 
-    CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments);
+    /** The rows, in which the columns that are not read may be NULL. */
+    CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments, BitSet columns);
 }

@@ -7,6 +7,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
@@ -15,9 +16,12 @@ import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transactions;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
 import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.QualifiedName;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Command.TransactionModes;
+import io.freshet.sql.ast.Name;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +74,8 @@ final class Commands {
                     case Command.Reset reset -> tag(reset(reset.name()));
                     case Command.Close close -> tag(close(close.cursor()));
                     case Command.Deallocate deallocate -> tag(deallocate(deallocate.name()));
+                    case Command.Unlisten _ -> tag("UNLISTEN");
+                    case Command.Lock(List<Name> relations) -> lock(job, relations);
                     case Command.Discard discard -> discard(job, discard.what());
                 });
     }
@@ -235,6 +241,33 @@ final class Commands {
         return new RowCursor(RowSource.of(List.of(rows.build())));
     }
 
+    /** It holds no DDL up. Above READ COMMITTED the catalogs show one state throughout, which is what pg_dump takes it for. */
+    private CompletableFuture<Result> lock(Job job, List<Name> relations) {
+        if (!session.isInAnyBlock()) {
+            throw new SqlException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+        }
+        return session.cluster.catchUp(job).thenCompose(_ -> {
+            Catalog catalog = transactions.current().listedCatalog();
+            User user = session.caller.user();
+            for (Name name : relations) {
+                long relation = (name.schema() == null
+                                ? user.searchPath(catalog, session.settings)
+                                : List.of(name.schema()))
+                        .stream()
+                                .flatMap(schema ->
+                                        catalog.relationNamed(new QualifiedName(schema, name.name())).stream())
+                                .findFirst()
+                                .orElseThrow(() -> new SqlException(
+                                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+                if (!user.mayUse(catalog, relation)) {
+                    throw User.denied("for relation " + name);
+                }
+            }
+            return tag("LOCK TABLE");
+        });
+    }
+
     private String close(@Nullable String cursor) {
         if (cursor == null) {
             session.portals.closeAll();
@@ -266,6 +299,7 @@ final class Commands {
         }
         session.portals.closeAll();
         session.prepared.clear();
+        session.server.directory().locks().releaseAll(session.caller.activity(), false);
         transactional().resetAll();
         change(Setting.ROLE.sqlName(), null, false);
         return transactions.commit(job).thenCompose(_ -> tag("DISCARD ALL"));

@@ -3,6 +3,7 @@ package io.freshet.gateway.session;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -11,6 +12,7 @@ import io.freshet.gateway.copy.CopyException;
 import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
@@ -19,6 +21,7 @@ import io.freshet.runtime.real.NettyEnv;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private static final SqlError CANCELED =
             new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    private static final SqlError TERMINATED =
+            new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
     private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "the client has gone");
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
@@ -40,7 +45,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private final SqlServer home;
     private final SqlServer.Places places;
     private final Channel channel;
-    private final CancelKeys.Key key;
+    private final Activity activity;
 
     /** These belong to the loop that has the connection. */
     private volatile Session session;
@@ -56,6 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private boolean skipping;
 
     private boolean gone;
+    private volatile boolean terminated;
     private @Nullable SqlServer destination;
 
     Connection(
@@ -64,22 +70,54 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         this.places = places;
         this.channel = channel;
         output.sendDirectlyIfPlain();
-        key = server.cancelKeys().newKey();
-        settle(new Session(server, new Inbox(channel), output, user, settings, key.processId()));
+        activity = new Activity(
+                server.directory().newPid(),
+                user.login(),
+                endsOf(channel, server),
+                server.cluster().env().wallMicros(),
+                () -> settings.get(Setting.APPLICATION_NAME));
+        settle(new Session(server, new Inbox(channel), output, user, settings, activity));
     }
 
     void start() {
-        home.cancelKeys().add(key, then -> {
-            Session now = session;
-            now.cluster.env().execute(() -> {
-                now.cancel(CANCELED);
-                then.run();
-            });
-        });
-        Backend.backendKey(session.output.buffer(), key.processId(), key.secret());
+        Backend.backendKey(
+                session.output.buffer(), activity.pid(), home.directory().add(activity, this::signal));
         session.readyForQuery();
         run();
         var _ = channel.closeFuture().addListener(_ -> onClosed());
+    }
+
+    private static Activity.Ends endsOf(Channel channel, SqlServer server) {
+        return channel.remoteAddress() instanceof InetSocketAddress client
+                        && channel.localAddress() instanceof InetSocketAddress own
+                ? new Activity.Ends(
+                        client.getAddress().getHostAddress(),
+                        client.getPort(),
+                        own.getAddress().getHostAddress(),
+                        own.getPort(),
+                        server.tls().isPresent())
+                : new Activity.Ends("", 0, "", 0, false);
+    }
+
+    /** A statement that is running ends first, so that its client is told if its commit may have landed. */
+    private void signal(boolean terminate, Runnable then) {
+        if (terminate) {
+            terminated = true;
+        }
+        Session now = session;
+        now.cluster.env().execute(() -> {
+            if (!terminate) {
+                now.cancel(CANCELED);
+            } else if (now.equals(session)) {
+                if (!now.isRunning()) {
+                    life.cancel(TERMINATED);
+                }
+                now.end(TERMINATED);
+            } else {
+                signal(true, () -> {});
+            }
+            then.run();
+        });
     }
 
     private void settle(Session here) {
@@ -130,9 +168,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private @Nullable SqlServer betterServer() {
         SqlServer wanted = home;
         if (session.habit.isWriter()) {
-            wanted = places.writers().apply(key.processId());
+            wanted = places.writers().apply(activity.pid());
         } else if (session.habit.isReader()) {
-            wanted = places.readers().apply(key.processId());
+            wanted = places.readers().apply(activity.pid());
         }
         return wanted != session.server ? wanted : null;
     }
@@ -147,6 +185,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         SqlError failure = quick.takeFailure();
         if (failure != null) {
             return recover(failure.toException(), true).thenCompose(_ -> proceed());
+        }
+        if (terminated) {
+            throw TERMINATED.toException();
         }
         Frontend.Request request = session.inbox.poll();
         if (request != null && session.habit.endsReading(request) && wantsToMove()) {
@@ -201,7 +242,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     }
 
     private CompletableFuture<Boolean> proceed() {
-        return session.transactions.hasQueuedWrites() ? Futures.again() : Futures.againAfter(session.output.room(life));
+        return terminated || session.transactions.hasQueuedWrites()
+                ? Futures.again()
+                : Futures.againAfter(session.output.room(life));
     }
 
     private CompletableFuture<Done> handle(Frontend.Request request) {
@@ -226,6 +269,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     /** Queued writes came before the request that failed, so their replies, or their error, come first. */
     private CompletableFuture<Done> recover(Throwable failure, boolean endsWithReady) {
         life.checkpoint();
+        if (terminated) {
+            return CompletableFuture.failedFuture(failure);
+        }
         return session.step(session.transactions::settle)
                 .handle((_, earlier) -> earlier != null ? earlier : failure)
                 .thenCompose(first -> session.rerun.outlastAbsence(
@@ -266,7 +312,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         session.prepared.clear();
         session.inbox.close();
         session.settings.close();
-        session.server.cancelKeys().remove(key);
+        session.server.directory().remove(activity);
         if (failure != null && !gone) {
             report(Backend.Severity.FATAL, failure);
         }
@@ -293,6 +339,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     private void afterQuickCommit(boolean succeeded) {
         boolean maySleepOn = succeeded
+                && !terminated
                 && (session.inbox.isEmpty()
                         ? !Listener.isDismissed(channel) && betterServer() == null
                         : startsQuickCommit());

@@ -72,7 +72,7 @@ final class ExtendedProtocol {
         }
         List<SqlType> declared = Arrays.stream(message.parameterTypes())
                 .mapToObj(oid -> SqlType.ofOid(oid)
-                        .or(() -> SystemCatalog.enumWithOid(session.caller, oid))
+                        .or(() -> SystemCatalog.typeWithOid(session.caller, oid))
                         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid)))
                 .toList();
         return runner.preparer
@@ -133,6 +133,7 @@ final class ExtendedProtocol {
     private CompletableFuture<Result> start(
             Job job, String name, Portal portal, CachedStatement statement, boolean last) {
         portal.started = true;
+        session.caller.activity().begin(statement.text(), session.requestMicros);
         Shape shape = portal.statement.shape();
         Invocation invocation = new Invocation(
                 statement, shape.parameters(), portal.parameters, shape.columns(), portal.formats, last, true);

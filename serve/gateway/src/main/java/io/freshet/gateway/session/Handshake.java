@@ -73,7 +73,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
             switch (message) {
                 case Frontend.SslRequest _ -> negotiateEncryption(server.tls().orElse(null));
                 case Frontend.GssRequest _ -> negotiateEncryption(null);
-                case Frontend.CancelRequest(int processId, int secret) -> cancel(new CancelKeys.Key(processId, secret));
+                case Frontend.CancelRequest(int processId, int secret) -> cancel(processId, secret);
                 case Frontend.Startup startup -> start(startup);
                 case Frontend.SaslResponse(byte[] body) -> authenticate(body);
                 case Frontend.Garbled(SqlException error) -> throw error;
@@ -85,9 +85,10 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     }
 
     /** Clients take the close to mean that their session's next statement is safe. */
-    private void cancel(CancelKeys.Key key) {
+    private void cancel(int processId, int secret) {
         finished = true;
-        server.cancelKeys().cancel(key, () -> server.cluster().env().execute(output::close));
+        server.directory()
+                .cancel(processId, secret, () -> server.cluster().env().execute(output::close));
     }
 
     private void negotiateEncryption(@Nullable ClientTls tls) {
@@ -203,6 +204,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         requested.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION));
         Settings settings = client.settings(requested, server.cluster()::catalog);
         settings.record(Setting.SESSION_AUTHORIZATION, user);
+        settings.record(Setting.MAX_CONNECTIONS, Long.toString(server.cluster().maxConnections()));
         settings.record(
                 Setting.IS_SUPERUSER, client.isSuperuser(server.cluster().catalog()) ? "on" : "off");
         return settings;

@@ -9,6 +9,7 @@ import io.freshet.gateway.settings.Settings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A session's portals and cursors, which share their names as in PostgreSQL. */
@@ -51,6 +52,13 @@ final class Portals {
             close(name);
             throw e;
         }
+    }
+
+    /** By their names, without the unnamed one. */
+    Map<String, Portal> named() {
+        Map<String, Portal> named = new TreeMap<>(byName);
+        named.remove("");
+        return named;
     }
 
     boolean isEmpty() {

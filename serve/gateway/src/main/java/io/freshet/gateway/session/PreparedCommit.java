@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -88,6 +89,7 @@ final class PreparedCommit {
         private final List<Frontend.Request> requests = new ArrayList<>(4);
         private final List<Operation.Change> changes = new ArrayList<>(2);
         private final BooleanArrayList described = new BooleanArrayList(2);
+        private String text = "";
 
         /** Reads up to the Sync, with no effect on the session. */
         boolean gather() {
@@ -134,6 +136,7 @@ final class PreparedCommit {
                     || !bind.parameterFormats().fits(types.size())) {
                 return false;
             }
+            text = Check.notNull(statement, "the statement").text();
             Write write = modify.writes().getFirst();
             Transaction.checkWrite(session.settings.readOnlyByDefault(), write.table(), Writes.command(write), catalog);
             Bindings bindings = new Bindings(ExtendedProtocol.decode(bind, types, zone), nowMicros);
@@ -150,6 +153,7 @@ final class PreparedCommit {
                 var _ = session.inbox.poll();
             }
             running = true;
+            session.caller.activity().begin(text, nowMicros);
             session.rerun.forget();
             session.habit.noteWrite();
             cluster.meters().preparedCommits().increment();

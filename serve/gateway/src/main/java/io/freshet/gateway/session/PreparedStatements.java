@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** A session's prepared statements. */
 final class PreparedStatements {
@@ -64,6 +65,13 @@ final class PreparedStatements {
             byName.put(name, statement);
         }
         return statement;
+    }
+
+    /** By their names, without the unnamed one. */
+    Map<String, PreparedStatement> named() {
+        Map<String, PreparedStatement> named = new TreeMap<>(byName);
+        named.remove("");
+        return named;
     }
 
     boolean mayWrite(String name) {

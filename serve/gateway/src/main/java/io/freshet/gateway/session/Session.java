@@ -3,6 +3,7 @@ package io.freshet.gateway.session;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
@@ -13,6 +14,7 @@ import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.transaction.Transactions;
 import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Backend.TransactionStatus;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -47,16 +49,8 @@ final class Session {
     private @Nullable Job running;
     private @Nullable SqlError ended;
 
-    Session(SqlServer server, Inbox inbox, Output output, User user, Settings settings, int processId) {
-        this(
-                server,
-                inbox,
-                output,
-                user,
-                settings,
-                processId,
-                new PreparedStatements(server.statements()),
-                new Habit());
+    Session(SqlServer server, Inbox inbox, Output output, User user, Settings settings, Activity activity) {
+        this(server, inbox, output, user, settings, activity, new PreparedStatements(server.statements()), new Habit());
     }
 
     private Session(
@@ -65,7 +59,7 @@ final class Session {
             Output output,
             User user,
             Settings settings,
-            int processId,
+            Activity activity,
             PreparedStatements prepared,
             Habit habit) {
         this.prepared = prepared;
@@ -77,11 +71,13 @@ final class Session {
         this.settings = settings;
         this.presence = new Presence(cluster.env(), new ClientLine(inbox));
         this.transactions = new Transactions(cluster, user, settings, output, presence, this::endTransaction);
-        this.caller = new Caller(cluster, user, settings, processId, transactions::current, () -> requestMicros);
+        this.caller = new Caller(
+                cluster, user, settings, transactions::current, () -> requestMicros, new OwnObjects(this, activity));
     }
 
     private void endTransaction(boolean committed) {
         portals.endTransaction(committed, settings);
+        server.directory().locks().releaseAll(caller.activity(), true);
         if (committed) {
             rerun.forget();
             transactions.expectRerun(0);
@@ -96,7 +92,7 @@ final class Session {
     /** The same session on another loop. Call it there. */
     Session movedTo(SqlServer other) {
         prepared.moveTo(other.statements());
-        return new Session(other, inbox, output, caller.login(), settings, caller.processId(), prepared, habit);
+        return new Session(other, inbox, output, caller.login(), settings, caller.activity(), prepared, habit);
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */
@@ -132,6 +128,10 @@ final class Session {
         return timeoutMillis == 0
                 ? () -> {}
                 : cluster.env().schedule(Duration.ofMillis(timeoutMillis), () -> job.cancel(TIMED_OUT));
+    }
+
+    boolean isRunning() {
+        return running != null;
     }
 
     boolean isAwaitingRequest() {
@@ -196,7 +196,13 @@ final class Session {
         transactions.expectRerun(0);
         settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
         Backend.readyForQuery(output.buffer(), transactions.status());
-        server.ticks().note(caller.processId());
+        caller.activity()
+                .rest(
+                        transactions.status() == TransactionStatus.FAILED
+                                ? Activity.State.IN_FAILED_TRANSACTION
+                                : transactions.inBlock() ? Activity.State.IN_TRANSACTION : Activity.State.IDLE,
+                        cluster.env().wallMicros());
+        server.ticks().note(caller.activity().pid());
         if (!transactions.inBlock()) {
             habit.endTransaction();
         }

@@ -14,6 +14,7 @@ import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.CallUses;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.ZoneChange;
+import io.freshet.gateway.system.Demands;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.SessionCall;
@@ -48,6 +49,9 @@ final class SessionCalls {
     /** The calls of {@code set_config} that are not known to be needed. */
     private final BitSet withheld = new BitSet();
 
+    /** Takes back what a trial has done to the settings. */
+    private Runnable undoSettings;
+
     private SessionCalls(
             Session session, Reads reads, Job job, CachedStatement statement, Planned planned, Bindings given) {
         this.session = session;
@@ -58,6 +62,7 @@ final class SessionCalls {
         this.given = given;
         this.calls = planned.prepared().sessionCalls();
         this.uses = new CallUses(planned, statement.syntax());
+        this.undoSettings = session.settings.rewind();
     }
 
     /** The statement, with the calls' results after the given bindings. */
@@ -69,26 +74,30 @@ final class SessionCalls {
     }
 
     private CompletableFuture<Execution> answer() {
-        Runnable undoSettings = session.settings.rewind();
         if (planned.prepared().statement() instanceof Bound.ExplainQuery explain && !explain.analyze()) {
             return Futures.andFinally(callAll(true), undoSettings);
         }
         for (int i = 0; i < calls.size(); i++) {
             withheld.set(i, calls.get(i).name().equals(SystemFunctions.SET_CONFIG) && !uses.isMadeRegardless(i));
         }
-        return Futures.repeat(() -> withheld.isEmpty()
+        boolean hasDemands = calls.stream().anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND));
+        if (hasDemands && !(planned.prepared().statement() instanceof Bound.Select)) {
+            throw SqlException.unsupported(
+                    "a function of the session that acts, or takes a column, in any statement but a plain SELECT");
+        }
+        return Futures.repeat(() -> withheld.isEmpty() && !hasDemands
                         ? Futures.stop()
                         : Futures.andFinally(callAll(true).thenCompose(this::tryOut), undoSettings)
                                 .thenApply(_ -> false)
                                 .exceptionallyCompose(this::release))
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.DeclareCursor cursor
                                 && cursor.rows() instanceof Bound.Select
-                        ? declare(cursor, undoSettings)
+                        ? declare(cursor)
                         : callAll(false));
     }
 
     /** A cursor's rows are those of this moment, but PostgreSQL reads and changes settings for it only when it is fetched from. */
-    private CompletableFuture<Execution> declare(Bound.DeclareCursor cursor, Runnable undoSettings) {
+    private CompletableFuture<Execution> declare(Bound.DeclareCursor cursor) {
         if (cursor.withHold() && session.transactions.current().isSingleStatement()) {
             return callAll(false);
         }
@@ -129,7 +138,18 @@ final class SessionCalls {
         OptionalInt needed =
                 withheld.stream().filter(call -> isPlaceholder(failure, call)).findAny();
         needed.ifPresent(withheld::clear);
-        return needed.isPresent() ? Futures.again() : CompletableFuture.failedFuture(failure);
+        if (needed.isPresent()) {
+            return Futures.again();
+        }
+        return Demands.of(job)
+                .meet(session.caller, job, failure)
+                .map(made -> made.thenCompose(_ -> {
+                    // The call stands, so the transaction can't be run again either.
+                    undoSettings = session.settings.rewind();
+                    session.rerun.forget();
+                    return Futures.againAfter(job.share());
+                }))
+                .orElseGet(() -> CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<?> tryOut(Execution trial) {

@@ -32,6 +32,7 @@ final class SimpleProtocol {
     }
 
     CompletableFuture<Done> query(String text) {
+        session.caller.activity().begin(text, session.requestMicros);
         session.prepared.remove("");
         session.portals.close("");
         session.rerun.markIfIdle();

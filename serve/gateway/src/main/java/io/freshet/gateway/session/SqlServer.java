@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.ClientTls;
@@ -20,19 +21,24 @@ public record SqlServer(
         Feeds feeds,
         Statements statements,
         Users users,
-        CancelKeys cancelKeys,
+        SessionDirectory directory,
         Optional<ClientTls> tls,
         Ticks ticks) {
     /** Where a frequent writer and a frequent reader belong just now, given a number of their own. */
     public record Places(IntFunction<SqlServer> writers, IntFunction<SqlServer> readers) {}
 
     /** A server that takes each request at once. */
-    public SqlServer(Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys, Optional<ClientTls> tls) {
-        this(cluster, feeds, users, cancelKeys, tls, Duration.ZERO);
+    public SqlServer(Cluster cluster, Feeds feeds, Users users, SessionDirectory directory, Optional<ClientTls> tls) {
+        this(cluster, feeds, users, directory, tls, Duration.ZERO);
     }
 
     public SqlServer(
-            Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys, Optional<ClientTls> tls, Duration tick) {
+            Cluster cluster,
+            Feeds feeds,
+            Users users,
+            SessionDirectory directory,
+            Optional<ClientTls> tls,
+            Duration tick) {
         this(
                 cluster,
                 feeds,
@@ -42,7 +48,7 @@ public record SqlServer(
                         cluster.meters(),
                         cluster.env().random()),
                 users,
-                cancelKeys,
+                directory,
                 tls,
                 new Ticks(tick, cluster.env().nanoTime()));
     }

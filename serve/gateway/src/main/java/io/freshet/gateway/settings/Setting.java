@@ -17,7 +17,7 @@ public enum Setting {
     APPLICATION_NAME("application_name", "", true, Values::label),
     BYTEA_OUTPUT("bytea_output", "hex", false, Values.only("hex", "hex")),
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", false, Values::bool),
-    CLIENT_ENCODING("client_encoding", "UTF8", true, Values.only("UTF8", "utf-?8|unicode|sql_ascii")),
+    CLIENT_ENCODING("client_encoding", "UTF8", true, Values.only("UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?")),
     CLIENT_MIN_MESSAGES(
             "client_min_messages", "notice", false, Values.oneOf("debug[1-5]?|log|info|notice|warning|error")),
     DATE_STYLE("DateStyle", "ISO, MDY", true, Values.only("ISO, MDY", "(iso|mdy|us)(, *(iso|mdy|us))?")),
@@ -50,8 +50,9 @@ public enum Setting {
     JIT("jit", "off", false, Values::bool),
     LC_COLLATE("lc_collate", "C", false, null),
     LC_CTYPE("lc_ctype", "C", false, null),
-    /** Like {@link #JIT}, only for clients that send it. */
+    /** It bounds the wait for an advisory lock, and is off as in PostgreSQL. There is no gain to measure, and no journal entry. */
     LOCK_TIMEOUT("lock_timeout", "0", false, Values::duration),
+    MAX_CONNECTIONS("max_connections", "0", false, null),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
     MAX_INDEX_KEYS("max_index_keys", "32", false, null),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", false, Values.only("scram-sha-256", "scram-sha-256")),
@@ -59,8 +60,8 @@ public enum Setting {
     ROW_SECURITY("row_security", "on", false, Values::bool),
     SEARCH_PATH("search_path", "public", false, Values::searchPath),
     SERVER_ENCODING("server_encoding", "UTF8", true, null),
-    SERVER_VERSION("server_version", "17.0", true, null),
-    SERVER_VERSION_NUM("server_version_num", "170000", false, null),
+    SERVER_VERSION("server_version", "18.0", true, null),
+    SERVER_VERSION_NUM("server_version_num", "180000", false, null),
     SESSION_AUTHORIZATION("session_authorization", "", true, null),
     STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", true, Values.only("on", "on|true|yes|1")),
     /**
@@ -72,7 +73,34 @@ public enum Setting {
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, Values::synchronousCommit),
     TIME_ZONE("TimeZone", "UTC", true, SessionZones::spelling),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, Values.transactionMode()),
-    TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Values.transactionMode());
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Values.transactionMode()),
+
+    // Tools send these. Each either has one value here, or only tunes what Freshet doesn't have.
+    ARRAY_NULLS("array_nulls", "on", false, Values.only("on", "on|true")),
+    BLOCK_SIZE("block_size", "8192", false, null),
+    DEFAULT_ACCESS_METHOD("default_table_access_method", "heap", false, Values.only("heap", "heap")),
+    DEFAULT_DEFERRABLE("default_transaction_deferrable", "off", false, Values::bool),
+    DEFAULT_TABLESPACE("default_tablespace", "", false, Values.only("", "|pg_default")),
+    DEFAULT_WITH_OIDS("default_with_oids", "off", false, Values.only("off", "off|false")),
+    ENABLE_BITMAP_SCAN("enable_bitmapscan", "on", false, Values::bool),
+    ENABLE_HASH_JOIN("enable_hashjoin", "on", false, Values::bool),
+    ENABLE_INDEX_SCAN("enable_indexscan", "on", false, Values::bool),
+    ENABLE_MERGE_JOIN("enable_mergejoin", "on", false, Values::bool),
+    ENABLE_NESTED_LOOP("enable_nestloop", "on", false, Values::bool),
+    ENABLE_SEQUENTIAL_SCAN("enable_seqscan", "on", false, Values::bool),
+    ESCAPE_STRING_WARNING("escape_string_warning", "on", false, Values::bool),
+    IDLE_SESSION_TIMEOUT("idle_session_timeout", "0", false, Values.only("0", "0")),
+    LC_MESSAGES("lc_messages", "C", false, Values::label),
+    LC_MONETARY("lc_monetary", "C", false, Values.only("C", "c|posix")),
+    LC_NUMERIC("lc_numeric", "C", false, Values.only("C", "c|posix")),
+    LC_TIME("lc_time", "C", false, Values.only("C", "c|posix")),
+    PARALLEL_WORKERS("max_parallel_workers_per_gather", "0", false, Values.oneOf("\\d{1,4}")),
+    PLAN_CACHE_MODE("plan_cache_mode", "auto", false, Values.oneOf("auto|force_(generic|custom)_plan")),
+    QUOTE_ALL_IDENTIFIERS("quote_all_identifiers", "off", false, Values.only("off", "off|false")),
+    SYNCHRONIZE_SCANS("synchronize_seqscans", "on", false, Values::bool),
+    TRANSACTION_DEFERRABLE("transaction_deferrable", "off", false, Values::bool),
+    TRANSACTION_TIMEOUT("transaction_timeout", "0", false, Values.only("0", "0")),
+    XML_OPTION("xmloption", "content", false, Values.oneOf("content|document"));
 
     private static final Map<String, Setting> BY_NAME = Arrays.stream(values())
             .collect(Collectors.toUnmodifiableMap(setting -> setting.sqlName.toLowerCase(Locale.ROOT), s -> s));
@@ -105,6 +133,10 @@ public enum Setting {
 
     public String initial() {
         return initial;
+    }
+
+    public boolean isFixed() {
+        return canonical == null;
     }
 
     boolean reported() {

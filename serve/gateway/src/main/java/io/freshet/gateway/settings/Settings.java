@@ -35,7 +35,9 @@ public final class Settings implements AutoCloseable {
     private final Consumer<String> checkRole;
     private Map<String, String> committed;
     private Map<String, String> pending;
-    private Map<String, String> current;
+
+    /** Another thread may ask for the application's name. */
+    private volatile Map<String, String> current;
 
     /** Each name of an application's own that has ever been set, as ''. In PostgreSQL neither a rollback nor a reset forgets one. */
     private Map<String, String> defined = Map.of();
@@ -105,6 +107,16 @@ public final class Settings implements AutoCloseable {
     /** Whether the client has given it a value, at startup or since. */
     public boolean isChosen(Setting setting) {
         return current.containsKey(setting.sqlName());
+    }
+
+    /** What RESET goes back to. */
+    public String resetValue(Setting setting) {
+        return startup.getOrDefault(setting.sqlName(), setting.initial());
+    }
+
+    /** The value of a setting that is a duration. */
+    public long millis(Setting setting) {
+        return Values.millis(get(setting));
     }
 
     public Optional<String> find(String name) {

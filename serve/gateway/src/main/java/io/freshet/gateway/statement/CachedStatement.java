@@ -4,6 +4,7 @@ import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;
+import io.freshet.sql.bound.SessionCall;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, and its latest plan. */
 public final class CachedStatement {
-    private static final Set<String> ACTING = Set.of(SystemFunctions.SET_CONFIG, SystemFunctions.PG_SLEEP);
+    private static final Set<String> ACTING =
+            Set.of(SystemFunctions.SET_CONFIG, SystemFunctions.PG_SLEEP, SessionCall.ON_DEMAND);
 
     private static final int MOST_PATHS = 32;
 
@@ -87,6 +89,10 @@ public final class CachedStatement {
     /** The highest {@code $n} in it. */
     public int parameters() {
         return parsed.parameters();
+    }
+
+    public String text() {
+        return parsed.text();
     }
 
     public int length() {

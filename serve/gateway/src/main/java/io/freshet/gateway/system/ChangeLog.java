@@ -41,7 +41,7 @@ final class ChangeLog {
                     ColumnDef.of("table_name", SqlType.TEXT),
                     ColumnDef.of("old_row", SqlType.JSON),
                     ColumnDef.of("new_row", SqlType.JSON)),
-            ChangeLog::open);
+            (caller, job, arguments, _) -> open(caller, job, arguments));
 
     /** Shows a table's rows with the columns that it has now, as a view that is filled at their position sees them. */
     private record Format(Padding padding, int[] places, JsonRows json) {

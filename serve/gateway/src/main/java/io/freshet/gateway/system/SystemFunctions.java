@@ -13,8 +13,11 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.catalog.CatalogFunctions;
+import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects.SessionFunction;
@@ -79,7 +82,11 @@ public final class SystemFunctions {
                         + Math.max(
                                 caller.requestMicros().getAsLong(),
                                 caller.transaction().get().nowMicros()));
-        define("pg_backend_pid", List.of(), INT4, (caller, _) -> caller.processId());
+        define(
+                "pg_backend_pid",
+                List.of(),
+                INT4,
+                (caller, _) -> caller.activity().pid());
         define("pg_is_in_recovery", List.of(), BOOLEAN, (_, _) -> false);
         define(
                 "pg_client_encoding",
@@ -93,8 +100,29 @@ public final class SystemFunctions {
                 TEXT,
                 (caller, arguments) -> setting(caller, arguments.get(0), isTrue(arguments.get(1))));
         define(SET_CONFIG, List.of(TEXT, TEXT, BOOLEAN), TEXT, SystemFunctions::setConfig);
-        CatalogFunctions.defineAll();
+        define(
+                "getdatabaseencoding",
+                List.of(),
+                NAME,
+                (caller, _) -> caller.settings().get(Setting.SERVER_ENCODING));
+        define("pg_trigger_depth", List.of(), INT4, (_, _) -> 0);
+        define("pg_jit_available", List.of(), BOOLEAN, (_, _) -> false);
+        define("pg_settings_get_flags", List.of(TEXT), TEXT.array(), (_, _) -> List.of());
+        defineWaiting(
+                SessionCall.CATALOG,
+                List.of(),
+                SqlType.INT8,
+                (caller, job, _) -> Readings.search(caller, job)
+                        .thenApply(search -> HostedCalls.handleOf(
+                                (function, arguments) -> CatalogFunctions.call(search, function, arguments))));
+        defineWaiting(
+                SessionCall.ON_DEMAND,
+                List.of(),
+                SqlType.INT8,
+                (_, job, _) -> CompletableFuture.completedFuture(Demands.of(job).handle()));
         TransactionFunctions.defineAll();
+        Activities.defineFunctions();
+        LockFunctions.defineAll();
         defineWaiting(PG_SLEEP, List.of(FLOAT8), TEXT, SystemFunctions::sleep);
     }
 
@@ -110,30 +138,46 @@ public final class SystemFunctions {
                 parameters,
                 result,
                 (caller, _, arguments) ->
-                        CompletableFuture.completedFuture(SystemRelation.datum(body.apply(caller, arguments))));
+                        CompletableFuture.completedFuture(Sheet.datum(body.apply(caller, arguments))));
     }
 
     static void defineWaiting(String name, List<SqlType> parameters, SqlType result, Body body) {
-        FUNCTIONS.put(name + "/" + parameters.size(), new Function(new SessionFunction(parameters, result), body));
+        FUNCTIONS.put(
+                name + "/" + parameters.size(), new Function(new SessionFunction(parameters, result, false), body));
+    }
+
+    /** One whose effect no rollback undoes. */
+    static void defineActing(String name, List<SqlType> parameters, SqlType result, Body body) {
+        FUNCTIONS.put(
+                name + "/" + parameters.size(), new Function(new SessionFunction(parameters, result, true), body));
     }
 
     static Optional<SessionFunction> signature(String schema, String name, int arguments) {
-        return Optional.ofNullable(schema.equals("pg_catalog") ? FUNCTIONS.get(name + "/" + arguments) : null)
+        return Optional.ofNullable(
+                        schema.equals("pg_catalog") && !name.startsWith("$")
+                                ? FUNCTIONS.get(name + "/" + arguments)
+                                : null)
                 .map(Function::signature);
     }
 
     /** Makes one call, whose arguments may read parameters and earlier calls. */
     public static CompletableFuture<Datum> call(Caller caller, Job job, SessionCall call, Bindings bindings) {
-        Body body = Check.notNull(
-                        FUNCTIONS.get(call.name() + "/" + call.arguments().size()), call.name())
-                .body();
         return job.evaluate(() -> call.arguments().stream()
                         .map(argument -> Evaluator.compile(argument).value(bindings))
                         .toList())
-                .thenCompose(arguments ->
-                        !call.name().equals(SET_CONFIG) && arguments.stream().anyMatch(Datum::isNull)
-                                ? CompletableFuture.completedFuture(Datum.NULL)
-                                : body.call(caller, job, arguments));
+                .thenCompose(arguments -> call.readsCatalog() && !call.name().equals(SessionCall.CATALOG)
+                        ? Readings.search(caller, job)
+                                .thenCompose(search ->
+                                        job.offload(() -> CatalogFunctions.call(search, call.name(), arguments)))
+                        : call(caller, job, call.name(), arguments));
+    }
+
+    static CompletableFuture<Datum> call(Caller caller, Job job, String name, List<Datum> arguments) {
+        return !name.equals(SET_CONFIG) && arguments.stream().anyMatch(Datum::isNull)
+                ? CompletableFuture.completedFuture(Datum.NULL)
+                : Check.notNull(FUNCTIONS.get(name + "/" + arguments.size()), name)
+                        .body()
+                        .call(caller, job, arguments);
     }
 
     private static @Nullable String setConfig(Caller caller, List<Datum> arguments) {

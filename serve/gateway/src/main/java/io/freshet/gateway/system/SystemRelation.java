@@ -5,9 +5,11 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.ColumnDef;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> columns, Contents contents) {
     @FunctionalInterface
     interface Contents {
-        CompletableFuture<RowSource> open(Caller caller, Job job, List<Datum> arguments);
+        CompletableFuture<RowSource> open(Caller caller, Job job, List<Datum> arguments, BitSet columns);
     }
 
     /** A relation with one row for each item that the lister gives at once. */
@@ -47,14 +49,14 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
             this.lister = lister;
         }
 
-        /** @param value gives null, or a Datum, String, Boolean, Character, Integer or Long that suits the type */
+        /** @param value gives what {@link Sheet#datum} takes */
         Builder<T> column(String column, SqlType type, Function<T, @Nullable Object> value) {
             return byCaller(column, type, (_, item) -> value.apply(item));
         }
 
         Builder<T> byCaller(String column, SqlType type, BiFunction<Caller, T, @Nullable Object> value) {
             columns.add(ColumnDef.of(column, type));
-            values.add((caller, item) -> datum(value.apply(caller, item)));
+            values.add((caller, item) -> Sheet.datum(value.apply(caller, item)));
             return this;
         }
 
@@ -71,34 +73,20 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
                     name,
                     List.of(),
                     List.copyOf(columns),
-                    (caller, job, _) -> lister.apply(caller, job).thenApply(items -> rows(caller, items)));
+                    (caller, job, _, read) -> lister.apply(caller, job).thenApply(items -> rows(caller, items, read)));
         }
 
-        private RowSource rows(Caller caller, List<T> items) {
+        private RowSource rows(Caller caller, List<T> items, BitSet read) {
             RowBatch.Builder rows = RowBatch.builder();
             RowBuilder row = new RowBuilder();
             for (T item : items) {
                 row.clear();
-                values.forEach(value -> value.apply(caller, item).addTo(row));
+                for (int i = 0; i < values.size(); i++) {
+                    (read.get(i) ? values.get(i).apply(caller, item) : Datum.NULL).addTo(row);
+                }
                 rows.add(1, row);
             }
             return RowSource.of(List.of(rows.build()));
         }
-    }
-
-    static Datum datum(@Nullable Object value) {
-        return switch (value) {
-            case null -> Datum.NULL;
-            case Datum datum -> datum;
-            case String text -> Datum.of(text);
-            case Boolean truth -> Datum.of(truth.booleanValue());
-            case Character letter -> Datum.of(letter.charValue());
-            case List<?> elements -> {
-                RowBuilder array = new RowBuilder();
-                elements.forEach(element -> datum(element).addTo(array));
-                yield Datum.of(array.toBytes());
-            }
-            default -> Datum.of(((Number) value).longValue());
-        };
     }
 }

@@ -6,6 +6,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.transaction.TransactionFates;
 import java.util.List;
 
@@ -40,7 +41,7 @@ final class TransactionFunctions {
     }
 
     private static Datum datum(TransactionId id) {
-        return SystemRelation.datum(id.value());
+        return Sheet.datum(id.value());
     }
 
     private static Datum status(TransactionId id, Fate fate) {

@@ -1,9 +1,8 @@
 /**
- * The relations and functions that a gateway computes itself: the {@code freshet} schema, and as much of
- * {@code pg_catalog} and {@code information_schema} as clients read.
+ * The relations and functions that a gateway computes itself: the {@code freshet} schema, those that depend on a session, and the way to
+ * the rest of PostgreSQL's catalogs.
  *
- * <p>Nothing is stored. Each read builds its rows from the catalog and the cluster as they are then, on the caller's
- * loop.
+ * <p>Nothing is stored. Each statement reads the catalog and the cluster as they are then.
  */
 @NullMarked
 package io.freshet.gateway.system;

@@ -74,6 +74,7 @@ public final class Transaction implements ReadScope {
     private Standing standing = ABORTED;
     private @Nullable Snapshot snapshot;
     private @Nullable Definitions definitions;
+    private @Nullable Catalog listed;
 
     /** The DDL so far, a statement at a time, to make {@link #definitions} again from after a partial rollback. */
     private final List<List<CatalogChange>> defined = new ArrayList<>(0);
@@ -192,6 +193,17 @@ public final class Transaction implements ReadScope {
             return definitions.catalog();
         }
         return snapshot == null ? cluster.catalog() : snapshot.catalog();
+    }
+
+    /** The catalog that {@code pg_catalog} shows. Above READ COMMITTED it is the same throughout, unless the transaction changes it. */
+    public Catalog listedCatalog() {
+        if (definitions != null || !isAboveReadCommitted()) {
+            return catalog();
+        }
+        if (listed == null) {
+            listed = catalog();
+        }
+        return listed;
     }
 
     /** False for a view that this transaction has created or replaced, which no store has yet. */

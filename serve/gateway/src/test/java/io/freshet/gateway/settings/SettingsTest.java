@@ -53,7 +53,7 @@ class SettingsTest {
         "extra_float_digits, 4, 22023",
         "transaction_read_only, , 0A000",
         "nonsense, 1, 42704",
-        "transaction_timeout, 0, 0A000",
+        "transaction_timeout, 5s, 0A000",
         "Work_Mem, , 0A000",
         "timezone, Asia/Nowhere, 22023",
         "datestyle, 'ISO, DMY', 0A000"
@@ -66,8 +66,8 @@ class SettingsTest {
 
     @Test
     void aSettingThatOnlyPostgresHasCannotBeRead() {
-        assertThatThrownBy(() -> settings.get("transaction_deferrable")).hasMessageContaining("is not supported");
-        assertThatThrownBy(() -> settings.get("transaction_deferable")).hasMessageContaining("unrecognized");
+        assertThatThrownBy(() -> settings.get("shared_buffers")).hasMessageContaining("is not supported");
+        assertThatThrownBy(() -> settings.get("shared_bufers")).hasMessageContaining("unrecognized");
     }
 
     @Test

@@ -134,20 +134,12 @@ class RolesTest {
 
     @Test
     void noCatalogNamesWhatWasNotGranted() throws SQLException {
-        for (String catalog : List.of(
-                "pg_class",
-                "pg_attribute",
-                "pg_constraint",
-                "pg_namespace",
-                "pg_tables",
-                "pg_matviews",
-                "pg_roles",
-                "pg_settings",
-                "information_schema.tables",
-                "information_schema.columns",
-                "information_schema.schemata",
-                "freshet.views",
-                "freshet.sources")) {
+        List<String> catalogs = ana.rows("""
+                SELECT oid::regclass::text FROM pg_class WHERE oid < 16384 AND relname NOT IN ('pg_authid', 'pg_shadow', 'pg_stat_activity')
+                UNION ALL VALUES ('freshet.views'), ('freshet.sources')""");
+        assertThat(catalogs).hasSizeGreaterThan(200);
+        assertThat(ana.error("TABLE pg_authid")).isEqualTo("42501");
+        for (String catalog : catalogs) {
             assertThat(ana.value("TABLE " + catalog))
                     .as(catalog)
                     .doesNotContain(

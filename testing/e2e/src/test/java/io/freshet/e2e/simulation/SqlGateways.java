@@ -1,11 +1,11 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.cluster.TransactionIds;
 import io.freshet.gateway.limit.Throttle;
-import io.freshet.gateway.session.CancelKeys;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.plan.Catalog;
@@ -56,7 +56,7 @@ final class SqlGateways {
                 new TransactionIds(env, gateway.controller()));
         servers.put(
                 env.self().name(),
-                new SqlServer(cluster, new Feeds(cluster), USERS, new CancelKeys(), Optional.empty()));
+                new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));
     }
 
     /** Sends a statement until it succeeds, and gives its value. With a timeout, DDL could land unseen and then fail for good. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.sim.Simulation;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,5 +58,31 @@ class StaleCatalogSimulationTest {
         assertThat(admin.run("DROP ROLE other").state()).isNull();
         assertThat(sim.elapsed()).isGreaterThan(healed);
         assertThat(admin.notices).hasSize(1);
+    }
+
+    @Test
+    void noAdvisoryLockIsGivenWhileAGatewayThatMayHoldItIsCutOff() {
+        Scenario scenario = new Scenario(1);
+        scenario.loaded = false;
+        Simulation sim = scenario.sim;
+        SqlGateways gateways = new SqlGateways(scenario);
+        gateways.run("SELECT count(*) FROM pg_class");
+        SqlClient holder = SqlClient.patient(sim, gateways, "gateway-2");
+        SqlClient rival = SqlClient.patient(sim, gateways, "gateway-1");
+        String take = "SELECT pg_try_advisory_lock(1)";
+        assertThat(holder.run(take).value()).isEqualTo("t");
+
+        sim.network().cut((from, to) -> from.startsWith("gateway-") && to.startsWith("gateway-"));
+        sim.runFor(Duration.ofMinutes(1));
+        assertThat(rival.run(take).state()).isEqualTo("57P03");
+        assertThat(rival.run("SELECT count(*) FROM pg_locks").value()).isEqualTo("0");
+        assertThat(rival.notices).singleElement().asString().contains("gateway-2 can't be reached");
+
+        sim.network().heal();
+        sim.runFor(Duration.ofSeconds(10));
+        assertThat(rival.run(take).value()).isEqualTo("f");
+        holder.hangUp();
+        sim.runFor(Duration.ofSeconds(1));
+        assertThat(rival.run(take).value()).isEqualTo("t");
     }
 }

@@ -1,0 +1,67 @@
+package io.freshet.expr.function;
+
+import io.freshet.core.SqlException;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Calls of functions that only the process which runs a statement can compute, such as those that read its catalog. An expression is
+ * plain data, so it holds a handle: a parameter whose value stands for a {@link Host} for as long as that very datum is reachable.
+ */
+public final class HostedCalls {
+    public static final String NAME = "$hosted";
+
+    private static final Map<Datum, Host> HOSTS = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final AtomicLong LAST_HANDLE =
+            new AtomicLong(ProcessHandle.current().pid() << Integer.SIZE);
+
+    /** Like any function, it may be asked on any thread, and about rows that are dropped later. */
+    @FunctionalInterface
+    public interface Host {
+        Datum call(String function, List<Datum> arguments);
+    }
+
+    private HostedCalls() {}
+
+    /** The host must not refer to its handle. */
+    public static Datum handleOf(Host host) {
+        Datum handle = Datum.of(LAST_HANDLE.incrementAndGet());
+        HOSTS.put(handle, host);
+        return handle;
+    }
+
+    /** A call through a handle, which is a bigint. */
+    public static Expr call(Expr handle, String function, List<Expr> arguments, SqlType type) {
+        return new Expr.Call(
+                NAME,
+                Stream.concat(Stream.of(handle, Exprs.text(function)), arguments.stream())
+                        .toList(),
+                type);
+    }
+
+    static void define(Library library) {
+        library.takingNulls(
+                NAME + "(int8, any...) text",
+                a -> a.remembered(a.get(0), HostedCalls::host)
+                        .call(
+                                a.text(1),
+                                IntStream.range(2, a.count()).mapToObj(a::get).toList()));
+    }
+
+    private static Host host(Datum handle) {
+        Host host = HOSTS.get(handle);
+        if (host == null) {
+            throw SqlException.unsupported("a function of the catalogs on each row of a source's table");
+        }
+        return host;
+    }
+}

@@ -1,0 +1,265 @@
+package io.freshet.gateway.catalog;
+
+import io.freshet.gateway.auth.User;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.Property;
+import io.freshet.plan.QualifiedName;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import io.freshet.sql.rel.Lists;
+import java.lang.ref.SoftReference;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one role may see of one catalog. */
+public final class Image {
+    private static final int MOST_KEPT = 16;
+
+    /** The latest first. */
+    private static final Deque<SoftReference<@Nullable Image>> KEPT = new ArrayDeque<>();
+
+    final Catalog catalog;
+    final long role;
+    final Oids oids;
+
+    /** The OID of each schema. */
+    final Map<String, Long> schemas = new LinkedHashMap<>();
+
+    /** The tables and views. */
+    final List<Relation> relations = new ArrayList<>();
+
+    private final Map<Long, Relation> byOid = new HashMap<>();
+    private final Map<QualifiedName, Relation> byName = new HashMap<>();
+    private final Map<Long, Relation.Indexed> indexes = new LinkedHashMap<>();
+    private final Map<Object, Object> computed = new ConcurrentHashMap<>();
+
+    private Image(Catalog catalog, long role) {
+        this.catalog = catalog;
+        this.role = role;
+        this.oids = new Oids(catalog);
+    }
+
+    /** It has only what is built in. */
+    static Image ofBuiltIns() {
+        Image image = new Image(Catalog.empty(List.of()), Roles.FIRST_USER.id());
+        image.schemas.putAll(Schemas.BUILT_IN);
+        SystemTables.all().forEach(image::add);
+        return image;
+    }
+
+    /** One that is ready, if there is one. */
+    @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
+    public static Optional<Image> kept(Catalog catalog, long role) {
+        synchronized (KEPT) {
+            return KEPT.stream()
+                    .flatMap(kept -> Stream.ofNullable(kept.get()))
+                    .filter(image -> image.catalog == catalog && image.role == role)
+                    .findAny();
+        }
+    }
+
+    /** Takes time in proportion to the catalog. */
+    public static Image of(Catalog catalog, long role) {
+        Image image = new Image(catalog, role);
+        image.list();
+        synchronized (KEPT) {
+            KEPT.removeIf(kept -> Stream.ofNullable(kept.get()).allMatch(other -> other.role == role));
+            KEPT.addFirst(new SoftReference<>(image));
+            if (KEPT.size() > MOST_KEPT) {
+                KEPT.removeLast();
+            }
+        }
+        return image;
+    }
+
+    private void list() {
+        User user = new User(role, "");
+        List<String> sources = user.sources(catalog);
+        for (String schema : catalog.schemas()) {
+            long id = catalog.schemaNamed(schema).orElseThrow();
+            if (sources.contains(schema)
+                    || catalog.rights()
+                            .allows(
+                                    role,
+                                    catalog.sources().contains(schema) ? Privilege.CREATE : Privilege.USAGE,
+                                    id)) {
+                schemas.put(schema, oids.of(id));
+            }
+        }
+        user.tables(catalog).forEach(this::add);
+        user.views(catalog)
+                .forEach(view -> add(
+                        view.relation(),
+                        Relation.MATERIALIZED_VIEW,
+                        view.qualifiedName(),
+                        view.columns(),
+                        Lists.map(
+                                catalog.indexesOf(view),
+                                index -> new Relation.Index(
+                                        index.id(), oids.of(index.id()), index.name(), false, index.order(view)))));
+        for (InlinedDef view : catalog.inlined()) {
+            if (view instanceof InlinedDef.PlainView && user.mayUse(catalog, view.id())) {
+                add(view.id(), Relation.VIEW, view.name(), view.columns(), List.of());
+            }
+        }
+    }
+
+    private void add(TableDef table) {
+        long id = catalog.relationOf(table);
+        List<Relation.Column> columns = new ArrayList<>();
+        for (ColumnDef column : table.columns()) {
+            int place = columns.size();
+            boolean dropped = table.dropped().contains(place);
+            columns.add(new Relation.Column(
+                    place + 1,
+                    column,
+                    dropped ? 0 : column.type().oid(),
+                    dropped ? 0 : oids.of(Oids.columnId(catalog, table, place)),
+                    dropped));
+        }
+        List<SortKey> key = Lists.map(table.primaryKey(), SortKey::ascending);
+        add(new Relation(
+                id,
+                oids.of(id),
+                Relation.TABLE,
+                table.source(),
+                table.name(),
+                columns,
+                key.isEmpty()
+                        ? List.of()
+                        : List.of(new Relation.Index(id, oids.of(id) + 1, table.keyConstraint(), true, key))));
+    }
+
+    private void add(long id, char kind, QualifiedName name, List<ColumnDef> columns, List<Relation.Index> own) {
+        add(new Relation(id, oids.of(id), kind, name.schema(), name.name(), Relation.numbered(columns), own));
+    }
+
+    private void add(Relation relation) {
+        relations.add(relation);
+        relation.indexed().forEach(index -> indexes.put(index.index().oid(), index));
+        Stream.concat(Stream.of(relation), relation.indexed().map(Relation.Indexed::asRelation))
+                .forEach(each -> {
+                    byOid.put(each.oid(), each);
+                    byName.put(each.qualifiedName(), each);
+                });
+    }
+
+    /** Computes something once. Two threads may both do it, since it may take long, and need other such things. */
+    @SuppressWarnings("unchecked") // A key always stands for the same type.
+    <T> T once(Object key, Supplier<T> compute) {
+        Object known = computed.get(key);
+        if (known == null) {
+            known = compute.get();
+            computed.put(key, known);
+        }
+        return (T) known;
+    }
+
+    boolean has(Object key) {
+        return computed.containsKey(key);
+    }
+
+    Stream<Relation> relations(char kind) {
+        return relations.stream().filter(relation -> relation.kind() == kind);
+    }
+
+    Stream<Relation> withIndexes() {
+        return Stream.concat(relations.stream(), indexes.keySet().stream().flatMap(oid -> relation(oid).stream()));
+    }
+
+    Collection<Relation.Indexed> indexes() {
+        return indexes.values();
+    }
+
+    Optional<Relation.Indexed> index(long oid) {
+        return Optional.ofNullable(indexes.get(oid));
+    }
+
+    /** The catalogs' own are found too. */
+    Optional<Relation> relation(long oid) {
+        return Optional.ofNullable(byOid.get(oid)).or(() -> SystemTables.find(oid));
+    }
+
+    Optional<Relation> relation(QualifiedName name) {
+        return Optional.ofNullable(byName.get(name)).or(() -> SystemTables.find(name));
+    }
+
+    long schemaOid(String schema) {
+        Long known = schemas.getOrDefault(schema, Schemas.BUILT_IN.get(schema));
+        return known != null ? known : oids.of(catalog.schemaNamed(schema).orElseThrow());
+    }
+
+    Optional<String> schema(long oid) {
+        Map<Long, String> names = once(
+                "schemas by OID",
+                () -> Stream.of(Schemas.BUILT_IN, schemas)
+                        .flatMap(each -> each.entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey, (first, _) -> first)));
+        return Optional.ofNullable(names.get(oid));
+    }
+
+    public boolean actsAs(long other) {
+        return catalog.roles().actsAs(role, other);
+    }
+
+    boolean isSuperuser() {
+        return catalog.roles().isSuperuser(role);
+    }
+
+    /** The roles whose names it is told, by their OIDs: itself, the first user, and the owners that it can act as. A superuser is told all. */
+    Map<Long, RoleDef> roles() {
+        return once("roles", () -> {
+            Set<Long> owners = catalog.properties(Property.Owner.class)
+                    .map(Property.Owner::role)
+                    .collect(Collectors.toSet());
+            return catalog.roles().all().stream()
+                    .filter(each -> each.id() != Roles.PUBLIC.id())
+                    .filter(each -> isSuperuser()
+                            || each.id() == role
+                            || each.id() == Roles.FIRST_USER.id()
+                            || (owners.contains(each.id()) && actsAs(each.id())))
+                    .collect(Collectors.toMap(
+                            each -> oids.of(each.id()), each -> each, (first, _) -> first, LinkedHashMap::new));
+        });
+    }
+
+    /** The name of a role that it is told of, or can act as. */
+    public Optional<String> nameOfRole(long id) {
+        return roleName(oids.of(id))
+                .or(() -> catalog.roles().find(id).filter(_ -> actsAs(id)).map(RoleDef::name));
+    }
+
+    public long roleOid(long id) {
+        return oids.of(id);
+    }
+
+    Optional<String> roleName(long oid) {
+        return Optional.ofNullable(roles().get(oid)).map(RoleDef::name);
+    }
+
+    long ownerOid(long object) {
+        return oids.of(catalog.rights().ownerOf(object));
+    }
+
+    Optional<String> ownerName(long object) {
+        return roleName(ownerOid(object));
+    }
+}

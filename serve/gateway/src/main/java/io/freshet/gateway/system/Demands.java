@@ -1,0 +1,70 @@
+package io.freshet.gateway.system;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.function.HostedCalls;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.settings.Setting;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The calls of the session's functions that one statement's rows ask for. An expression may be computed for a row that is dropped later,
+ * so a call's result is at first an error of its own. If that comes out of the query, the call is made, and the query is run again.
+ */
+public final class Demands {
+    private final Map<Demand, Datum> results = new ConcurrentHashMap<>();
+    private final Map<String, Demand> byMessage = new ConcurrentHashMap<>();
+    private final AtomicInteger asked = new AtomicInteger();
+
+    /** @param arguments the first tells the call from the statement's others */
+    private record Demand(String function, List<Datum> arguments) {}
+
+    private Demands() {}
+
+    public static Demands of(Job job) {
+        return job.local(Demands.class, Demands::new);
+    }
+
+    Datum handle() {
+        return HostedCalls.handleOf(
+                (function, arguments) -> results.computeIfAbsent(new Demand(function, arguments), this::placeholder));
+    }
+
+    /** A client sees it only if the data changes between the last trial and the query. */
+    private Datum placeholder(Demand demand) {
+        String message = "the rows changed while the statement called " + demand.function + "(), at call "
+                + asked.incrementAndGet();
+        byMessage.put(message, demand);
+        return new Datum.Failure(new SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+    }
+
+    /** Makes the call whose error this is, if it is one's. */
+    public Optional<CompletableFuture<Done>> meet(Caller caller, Job job, Throwable failure) {
+        Demand demand = Futures.cause(failure) instanceof SqlException error
+                ? byMessage.remove(error.error().message())
+                : null;
+        if (demand == null) {
+            return Optional.empty();
+        }
+        List<Datum> arguments = demand.arguments.subList(1, demand.arguments.size());
+        if (demand.function.equals(SystemFunctions.SET_CONFIG)
+                && !arguments.getFirst().isNull()
+                && Setting.named(arguments.getFirst().text()).equals(Optional.of(Setting.TIME_ZONE))) {
+            throw SqlException.unsupported("set_config() of TimeZone, with a column or subquery as an argument,");
+        }
+        return Optional.of(
+                SystemFunctions.call(caller, job, demand.function, arguments).thenApply(result -> {
+                    results.put(demand, result);
+                    return Done.DONE;
+                }));
+    }
+}

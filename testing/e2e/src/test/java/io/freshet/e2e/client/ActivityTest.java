@@ -1,0 +1,167 @@
+package io.freshet.e2e.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Sessions and advisory locks, as they look from the other gateway. */
+class ActivityTest {
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+
+    @AfterEach
+    void stopThreads() {
+        threads.shutdownNow();
+    }
+
+    private static void await(Client client, String query, String expected) {
+        TestCluster.await(
+                query + " gives " + expected, () -> client.outcome(query).equals(List.of(expected)));
+    }
+
+    @Test
+    void aSessionOfAnyGatewayIsSeenCancelledAndEnded() throws Exception {
+        try (Client operator = Client.of(1);
+                Client other = Client.of(2)) {
+            String pid = other.value("SELECT pg_backend_pid()");
+            String state = "SELECT state, query, xact_start IS NOT NULL FROM pg_stat_activity WHERE pid = " + pid;
+            assertThat(operator.value(state)).isEqualTo("idle|SELECT pg_backend_pid()|f");
+
+            other.run("BEGIN");
+            Future<String> sleep = threads.submit(() -> other.error("SELECT pg_sleep(600)"));
+            await(operator, state, "active|SELECT pg_sleep(600)|t");
+            assertThat(operator.value("SELECT pg_cancel_backend(" + pid + ")")).isEqualTo("t");
+            assertThat(sleep.get()).isEqualTo("57014");
+            assertThat(operator.value(state)).startsWith("idle in transaction (aborted)");
+
+            other.run("ROLLBACK");
+            sleep = threads.submit(() -> other.error("SELECT pg_sleep(600)"));
+            await(operator, state, "active|SELECT pg_sleep(600)|t");
+            assertThat(operator.value("SELECT pg_terminate_backend(" + pid + ")"))
+                    .isEqualTo("t");
+            assertThat(sleep.get()).isEqualTo("57P01");
+            await(operator, "SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid, "0");
+            assertThat(operator.value("SELECT pg_terminate_backend(" + pid + ")"))
+                    .isEqualTo("f");
+        }
+    }
+
+    @Test
+    void onlyTheSessionsOfTheRowsThatAreKeptAreEnded() throws SQLException {
+        try (Client operator = Client.of(1);
+                Client spared = Client.of(2);
+                Client near = Client.of(1);
+                Client far = Client.of(2)) {
+            near.run("SET application_name = 'doomed'");
+            far.run(
+                    "SET application_name = 'doomed'",
+                    "CREATE TABLE orders.unsaved (id int PRIMARY KEY)",
+                    "BEGIN",
+                    "INSERT INTO orders.unsaved VALUES (1)");
+
+            assertThat(operator.value(
+                            "SELECT pg_terminate_backend(" + spared.value("SELECT pg_backend_pid()") + ") WHERE false"))
+                    .isEmpty();
+            assertThat(operator.value("""
+                    SELECT count(*) FILTER (WHERE pg_terminate_backend(pid))
+                    FROM pg_stat_activity JOIN (VALUES ('doomed')) names (application_name) USING (application_name)""")).isEqualTo("2");
+
+            assertThat(near.error("SELECT 1")).matches("57P01|08.*");
+            assertThat(far.error("COMMIT")).matches("57P01|08.*");
+            assertThat(spared.value("SELECT count(*) FROM orders.unsaved")).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void aRoleSeesAndEndsOnlyTheSessionsWhoseRightsItHas() throws SQLException {
+        try (Client admin = Client.of(1)) {
+            admin.run(
+                    "CREATE USER act_crew PASSWORD 'secret'",
+                    "CREATE USER act_chief PASSWORD 'secret' IN ROLE act_crew");
+            String ofAdmin = admin.value("SELECT pg_backend_pid()");
+            try (Client crew = Client.as("act_crew", "secret");
+                    Client chief = Client.as("act_chief", "secret")) {
+                String ofCrew = crew.value("SELECT pg_backend_pid()");
+                String ofChief = chief.value("SELECT pg_backend_pid()");
+                String seen = "SELECT usename, state, query FROM pg_stat_activity WHERE pid = ";
+
+                assertThat(chief.value(seen + ofCrew)).isEqualTo("act_crew|idle|SELECT pg_backend_pid()");
+                assertThat(crew.value(seen + ofChief)).isEqualTo("null|null|<insufficient privilege>");
+                assertThat(crew.error("SELECT pg_cancel_backend(" + ofChief + ")"))
+                        .isEqualTo("42501");
+                assertThat(chief.error("SELECT pg_terminate_backend(" + ofAdmin + ")"))
+                        .isEqualTo("42501");
+                assertThat(chief.value("SELECT pg_terminate_backend(" + ofCrew + ")"))
+                        .isEqualTo("t");
+
+                admin.run("ALTER ROLE act_crew PASSWORD 'another'");
+                try (Client second = Client.of(2)) {
+                    assertThat(second.value(seen + ofAdmin)).isEqualTo("freshet|idle|ALTER ROLE act_crew PASSWORD...");
+                }
+            }
+        }
+    }
+
+    @Test
+    void anAdvisoryLockLastsAsLongAsItsSessionOrTransaction() throws Exception {
+        try (Client one = Client.of(1)) {
+            Client two = Client.of(2);
+            two.run("SELECT pg_advisory_lock(71), pg_advisory_lock(71)", "SELECT pg_advisory_lock_shared(7, 2)");
+            assertThat(
+                            one.value(
+                                    "SELECT pg_try_advisory_lock(71), pg_try_advisory_lock(0, 71), pg_try_advisory_lock_shared(7, 2), pg_try_advisory_lock(7, 2)"))
+                    .isEqualTo("f|t|t|f");
+            assertThat(two.value("SELECT pg_advisory_unlock(71)")).isEqualTo("t");
+            one.run("SET lock_timeout = 50");
+            assertThat(one.error("SELECT pg_advisory_lock(71)")).isEqualTo("55P03");
+
+            one.run("RESET lock_timeout", "BEGIN");
+            Future<String> waiting = threads.submit(() -> one.error("SELECT pg_advisory_xact_lock(71)"));
+            await(
+                    two,
+                    "SELECT pg_blocking_pids(pid) = ARRAY[pg_backend_pid()] FROM pg_locks WHERE objid = 71 AND NOT granted",
+                    "t");
+            two.close();
+            assertThat(waiting.get()).isEqualTo("no error");
+
+            try (Client three = Client.of(2)) {
+                assertThat(three.value("SELECT pg_try_advisory_xact_lock(71)")).isEqualTo("f");
+                one.run("COMMIT");
+                assertThat(three.value("SELECT pg_try_advisory_xact_lock(71)")).isEqualTo("t");
+            }
+        }
+    }
+
+    @Test
+    void twoSessionsNeverHoldOneLock() throws Exception {
+        AtomicInteger inside = new AtomicInteger();
+        List<Callable<Integer>> rivals = IntStream.range(0, 6)
+                .<Callable<Integer>>mapToObj(i -> () -> {
+                    int most = 0;
+                    try (Client client = Client.of(1 + i % 2)) {
+                        for (int round = 0; round < 40; round++) {
+                            client.run("SELECT pg_advisory_lock(72)");
+                            most = Math.max(most, inside.incrementAndGet());
+                            client.run("SELECT 1");
+                            inside.decrementAndGet();
+                            client.run("SELECT pg_advisory_unlock(72)");
+                        }
+                    }
+                    return most;
+                })
+                .toList();
+
+        for (Future<Integer> most : threads.invokeAll(rivals)) {
+            assertThat(most.get()).isOne();
+        }
+    }
+}
