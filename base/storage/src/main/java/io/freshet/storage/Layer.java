@@ -1,5 +1,10 @@
 package io.freshet.storage;
 
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.Arrays;
+import io.freshet.runtime.SideBySide;
+import io.freshet.runtime.Pool;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
@@ -15,6 +20,10 @@ record Layer(RowMapView rows, RowMapView removed) {
     private static final int ENTRY_BYTES = 20;
 
     private static final double GROWING_ROOM = 1.25;
+    /** Files are compacted when there are eight, or when they take as much as eight of this size. */
+    private static final long LEAST_PART_BYTES = 64 << 20;
+
+    private static final int MOST_PARTS = 4;
     private static final RowMapView NO_ROWS = RowMap.inMemory().image();
 
     private record Change(long place, Slice key, @Nullable Slice value) implements Comparable<Change> {
@@ -34,8 +43,11 @@ record Layer(RowMapView rows, RowMapView removed) {
     }
 
     long heapBytes() {
-        return (long) ((rows.byteSize() + removed.byteSize()) * GROWING_ROOM)
-                + (rows.size() + removed.size()) * ENTRY_BYTES;
+        return heapBytes(rows.size() + removed.size(), rows.byteSize() + removed.byteSize());
+    }
+
+    static long heapBytes(long entries, long bytes) {
+        return (long) (bytes * GROWING_ROOM) + entries * ENTRY_BYTES;
     }
 
     long pageEnd(long place) {
@@ -48,10 +60,27 @@ record Layer(RowMapView rows, RowMapView removed) {
      * @return the highest {@linkplain Spilled#rankOf rank} of the keys
      */
     long writeTo(DiskMap.Writer writer) {
+        return writeTo(writer, 0, RowMapView.END);
+    }
+
+    /** The same, on several threads if it is big. */
+    long writeTo(DiskMap map, Pool pool) {
+        long[] ceilings = new long[Math.clamp(Long.highestOneBit(rows.byteSize() / LEAST_PART_BYTES), 1, MOST_PARTS)];
+        long width = RowMapView.END / ceilings.length;
+        map.write(
+                IntStream.range(0, ceilings.length)
+                        .<Consumer<DiskMap.Writer>>mapToObj(
+                                part -> writer -> ceilings[part] = writeTo(writer, part * width, (part + 1) * width))
+                        .toList(),
+                tasks -> SideBySide.run(pool, MOST_PARTS, tasks.size(), part -> tasks.get(part).run()));
+        return Arrays.stream(ceilings).max().orElseThrow();
+    }
+
+    private long writeTo(DiskMap.Writer writer, long start, long end) {
         long ceiling = Long.MIN_VALUE;
         List<Change> page = new ArrayList<>();
-        for (long from = 0; from < RowMapView.END; ) {
-            long to = pageEnd(from);
+        for (long from = start; from < end; ) {
+            long to = Math.min(end, pageEnd(from));
             rows.scan(from, to, (key, value) -> page.add(new Change(key.place(), key, value)));
             removed.scan(from, to, (key, _) -> page.add(new Change(key.place(), key, null)));
             Collections.sort(page);

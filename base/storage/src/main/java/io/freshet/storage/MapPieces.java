@@ -16,7 +16,7 @@ public final class MapPieces {
     public static final int PIECE_BYTES = 256 << 10;
 
     /** What a page spends on the lengths of a short key and value. */
-    private static final int LENGTH_BYTES = 2;
+    static final int LENGTH_BYTES = 2;
 
     private final MapImage image;
     private final boolean onlyChanges;

@@ -1,5 +1,7 @@
 package io.freshet.storage;
 
+import io.freshet.runtime.Pool;
+import io.freshet.core.storage.Filler;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.PackedPages;
@@ -18,7 +20,13 @@ import org.jspecify.annotations.Nullable;
  * on the heap has only the changes since its last spill.
  */
 public final class SpillingMap implements RowMap {
+    /** Reserving moves the entries that are there, so it is only for a map that has few, and will have many times more. */
+    private static final int MOST_MOVED_ENTRIES = 100_000;
+
+    private static final int LEAST_GROWTH = 4;
+
     private RowMap rows;
+    private long reservedBytes;
 
     /** Null until the map first spills. */
     private @Nullable Lower lower;
@@ -43,6 +51,25 @@ public final class SpillingMap implements RowMap {
         Lower(long size, long byteSize) {
             this.size = size;
             this.byteSize = byteSize;
+        }
+    }
+
+    private record LayerFiller(Filler top, Lower totals, RowMapView under) implements Filler {
+        @Override
+        public int prefetch(long[] places, int count) {
+            return top.prefetch(places, count);
+        }
+
+        @Override
+        public boolean add(long place, Slice key, Slice value) {
+            return totals.removed.get(key) == null && under.get(key) == null && top.add(place, key, value);
+        }
+
+        @Override
+        public void finish(long entries, long bytes) {
+            top.finish(entries, bytes);
+            totals.size += entries;
+            totals.byteSize += bytes;
         }
     }
 
@@ -142,6 +169,46 @@ public final class SpillingMap implements RowMap {
         rows.prefetch(places, count);
     }
 
+    /** It looks for each key on disk too. */
+    @Override
+    public Filler filler(long entries, long bytes) {
+        return filler(entries, bytes, false);
+    }
+
+    /** The same, for a caller that may know that every key is new. */
+    public Filler filler(long entries, long bytes, boolean allNew) {
+        Filler inMemory = rows.filler(entries, bytes);
+        Lower below = lower;
+        if (below == null) {
+            return inMemory;
+        }
+        Check.that(below.floor == 0, "a map was filled after it had been drained");
+        RowMapView under = new MapImage(allNew ? List.of() : below.frozen, allNew ? null : below.spilled, 0, 0, 0);
+        return new LayerFiller(inMemory, below, under);
+    }
+
+    /**
+     * Prepares for about so many more entries, as far as they fit the room, if it has few in memory. They count as being
+     * there from now on.
+     */
+    public void reserve(long entries, long bytes, long roomBytes) {
+        double share = Math.min(1, (double) (roomBytes + reservedBytes) / (1 + Layer.heapBytes(entries, bytes)));
+        long fitting = (long) (entries * share);
+        long fittingBytes = (long) (bytes * share);
+        long heapBytes = Layer.heapBytes(fitting, fittingBytes);
+        if (rows.size() < Math.min(MOST_MOVED_ENTRIES, fitting / LEAST_GROWTH) && heapBytes > 2 * reservedBytes) {
+            RowMap planned = RowMap.inMemory(fitting, fittingBytes + fitting * MapPieces.LENGTH_BYTES);
+            Filler filler = planned.filler(0, 0);
+            rows.forEach((key, value) -> filler.add(key.place(), key, value));
+            filler.finish(rows.size(), rows.byteSize());
+            rows = planned;
+            reservedBytes = heapBytes;
+            if (lower != null) {
+                layOn(lower, lower.frozen, lower.spilled);
+            }
+        }
+    }
+
     /** Pages must be drained in order, and nothing may be put where one has been. */
     @Override
     public long drainPage(long place, Visitor visitor) {
@@ -186,7 +253,7 @@ public final class SpillingMap implements RowMap {
 
     /** About how much of the heap it takes. */
     public long heapBytes() {
-        long bytes = (lower == null ? Layer.of(rows) : new Layer(rows, lower.removed)).heapBytes();
+        long bytes = Math.max(reservedBytes, (lower == null ? Layer.of(rows) : new Layer(rows, lower.removed)).heapBytes());
         for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
             bytes += layer.heapBytes();
         }
@@ -211,6 +278,7 @@ public final class SpillingMap implements RowMap {
         // What lies in a pack has to be written again.
         List<Layer> layers = present == null && below.spilled != null ? List.of(Layer.of(whole)) : below.frozen;
         Disk disk = env.disk();
+ Pool pool = env.pool();
         env.<Spilled>offload(
                 () -> {
                     Spilled.Files target = present != null && !shared
@@ -220,11 +288,11 @@ public final class SpillingMap implements RowMap {
                                             ? disk.newMap()
                                             : present.files().map.copy(),
                                     null);
-                    long[] highest = {present == null ? Long.MIN_VALUE : present.ceiling()};
-                    layers.reversed()
-                            .forEach(layer -> target.map.write(
-                                    writer -> highest[0] = Math.max(highest[0], layer.writeTo(writer))));
-                    return new Spilled(target, whole.size(), whole.byteSize(), highest[0]);
+                    long highest = present == null ? Long.MIN_VALUE : present.ceiling();
+                    for (Layer layer : layers.reversed()) {
+                        highest = Math.max(highest, layer.writeTo(target.map, pool));
+                    }
+                    return new Spilled(target, whole.size(), whole.byteSize(), highest);
                 },
                 spilled -> {
                     thaw(spilled);
@@ -237,6 +305,7 @@ public final class SpillingMap implements RowMap {
         Lower below = lower == null ? new Lower(size(), byteSize()) : lower;
         List<Layer> frozen = stack(new Layer(rows.image(), below.removed.image()), below.frozen);
         rows = RowMap.inMemory();
+        reservedBytes = 0;
         below.removed = RowMap.inMemory();
         layOn(below, frozen, below.spilled);
         return new MapImage(frozen, below.spilled, below.floor, below.size, below.byteSize);

@@ -99,6 +99,11 @@ public final class Storage {
         return !busy || heapBytes <= limitBytes + limitBytes / 2;
     }
 
+    /** About how much more the maps may take before one spills or, if one is spilling, before writers wait. */
+    public long roomBytes() {
+        return Math.max(0, (busy ? limitBytes + limitBytes / 2 : limitBytes) - heapBytes);
+    }
+
     /** Runs the action once there is room, which may be at once. */
     public void whenRoom(Runnable action) {
         if (hasRoom()) {

@@ -8,8 +8,17 @@ import java.util.Arrays;
 
 /** A reusable buffer that builds one row or key, a value at a time. */
 public final class RowBuilder {
-    private byte[] data = new byte[64];
+    private byte[] data;
     private int length;
+
+    public RowBuilder() {
+        this(0);
+    }
+
+    /** For about so many bytes. */
+    public RowBuilder(int bytes) {
+        data = new byte[Math.max(64, bytes)];
+    }
 
     public RowBuilder clear() {
         length = 0;

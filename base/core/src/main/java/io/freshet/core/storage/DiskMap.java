@@ -1,5 +1,6 @@
 package io.freshet.core.storage;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,15 @@ public interface DiskMap {
 
     /** Makes the changes that {@code changes} gives to its writer. */
     void write(Consumer<Writer> changes);
+
+    /**
+     * The same for changes in parts, each of which has only keys beyond those of the one before.
+     *
+     * @param runner does some tasks, perhaps side by side, and returns when they have ended
+     */
+    default void write(List<Consumer<Writer>> parts, Consumer<List<Runnable>> runner) {
+        write(writer -> parts.forEach(part -> part.accept(writer)));
+    }
 
     Snapshot snapshot();
 

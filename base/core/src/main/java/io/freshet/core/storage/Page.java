@@ -29,7 +29,8 @@ final class Page {
     /** Splitting pages of a few huge rows would deepen the directory without end. */
     private static final int MIN_ENTRIES_TO_SPLIT = 32;
 
-    private static final int LONG_LENGTH = 0xFF;
+    private static final int FIRST_PLANNED_SHARE = 8;
+private static final int LONG_LENGTH = 0xFF;
 
     final int depth;
     /** The number of images that the map had given out when this page was made. */
@@ -184,6 +185,34 @@ final class Page {
         return replaced;
     }
 
+    /**
+     * Adds an entry unless its key is here, and says whether it did.
+     *
+     * @param plannedEntries how many it is expected to get, or 0
+     * @param plannedBytes how long those records are
+     */
+    boolean addNew(long place, Slice key, Slice value, int plannedEntries, int plannedBytes) {
+        if (slots[find(place, key)] != FREE) {
+            return false;
+        }
+        int length = recordLength(key, value);
+        if (length > records.length - end && liveBytes + length < plannedBytes) {
+            growAsPlanned(place, length, plannedEntries, plannedBytes);
+        }
+        append(place, key, value);
+        return true;
+    }
+
+    /** All pages of a map fill at one pace. Each has a small first size of its own, so they don't all take their memory at one instant. */
+    private void growAsPlanned(long place, int wanted, int plannedEntries, int plannedBytes) {
+        if (records.length == 0) {
+            resize(wanted + (int) (plannedBytes / FIRST_PLANNED_SHARE * (place & 0xFF) >> Byte.SIZE));
+        } else {
+            resize(plannedBytes);
+            rehash(Math.max(slots.length, slotsFor(plannedEntries)));
+        }
+    }
+
     /** Returns the length of the value that was removed, or -1. */
     int remove(long place, Slice key) {
         int index = find(place, key);
@@ -248,7 +277,7 @@ final class Page {
     }
 
     private void append(long place, Slice key, Slice value) {
-        int length = widthOf(key.length()) + widthOf(value.length()) + key.length() + value.length();
+        int length = recordLength(key, value);
         if (length > records.length - end) {
             compact(length);
         }
@@ -262,15 +291,19 @@ final class Page {
 
     private void addSlot(long added) {
         if (++count > slots.length * 3 / 4) {
-            long[] crowded = slots;
-            slots = new long[crowded.length * 2];
-            for (long slot : crowded) {
-                if (slot != FREE) {
-                    occupy(slot);
-                }
-            }
+            rehash(slots.length * 2);
         }
         occupy(added);
+    }
+
+    private void rehash(int slotCount) {
+        long[] crowded = slots;
+        slots = new long[slotCount];
+        for (long slot : crowded) {
+            if (slot != FREE) {
+                occupy(slot);
+            }
+        }
     }
 
     private void occupy(long slot) {
@@ -301,7 +334,11 @@ final class Page {
     /** Moves the live records to a new array, with room for {@code wanted} more bytes and then a quarter more. */
     private void compact(int wanted) {
         int needed = Math.addExact(liveBytes, wanted);
-        byte[] packed = new byte[Math.addExact(needed, needed / 4)];
+        resize(Math.addExact(needed, needed / 4));
+    }
+
+    private void resize(int capacity) {
+        byte[] packed = new byte[capacity];
         if (liveBytes == end) {
             System.arraycopy(records, 0, packed, 0, end);
         } else {
@@ -332,6 +369,10 @@ final class Page {
     private Slice valueAt(int offset) {
         int second = afterLength(offset);
         return new Slice(records, afterLength(second) + lengthAt(offset), lengthAt(second));
+    }
+
+    private static int recordLength(Slice key, Slice value) {
+        return widthOf(key.length()) + widthOf(value.length()) + key.length() + value.length();
     }
 
     private int recordLength(int offset) {

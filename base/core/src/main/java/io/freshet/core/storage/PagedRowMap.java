@@ -1,5 +1,7 @@
 package io.freshet.core.storage;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -89,9 +91,13 @@ final class PagedRowMap extends PagedView implements RowMap {
         return fork;
     }
 
-    /** Java has no prefetch, but loads that don't depend on one another miss the cache together instead of in turn. */
     @Override
     public void prefetch(long[] places, int count) {
+        touched = touch(places, count);
+    }
+
+    /** Java has no prefetch, but loads that don't depend on one another miss the cache together instead of in turn. */
+    private int touch(long[] places, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             sum += pageAt(places[i]).touchSlot(places[i]);
@@ -99,7 +105,19 @@ final class PagedRowMap extends PagedView implements RowMap {
         for (int i = 0; i < count; i++) {
             sum += pageAt(places[i]).touchRecord(places[i]);
         }
-        touched = sum;
+        return sum;
+    }
+
+    @Override
+    public Filler filler(long entries, long bytes) {
+        // Threads share the directory, so none may deepen it, or write a page that spans stretches.
+        deepenTo(Math.min(MAX_DEPTH, Page.depthFor(size + entries, byteSize + bytes) + 1));
+        for (long place = 0; place < END; place += END / Filler.STRETCHES) {
+            while (pageAt(place).depth < Filler.STRETCH_BITS) {
+                split(pageAt(place), place);
+            }
+        }
+        return new PageFiller();
     }
 
     @Override
@@ -149,5 +167,29 @@ final class PagedRowMap extends PagedView implements RowMap {
         int first = indexOf(place) & -run;
         Arrays.fill(directory, first, first + run, page);
         return page;
+    }
+
+
+    private final class PageFiller implements Filler {
+        @Override
+        public int prefetch(long[] places, int count) {
+            return touch(places, count);
+        }
+
+        @Override
+        public boolean add(long place, Slice key, Slice value) {
+            Page page = ownPage(place);
+            boolean added = page.addNew(place, key, value, plannedEntries, plannedBytes);
+            if (page.isFull() && 1 << page.depth < directory.length) {
+                split(page, place);
+            }
+            return added;
+        }
+
+        @Override
+        public void finish(long entries, long bytes) {
+            size += entries;
+            byteSize += bytes;
+        }
     }
 }

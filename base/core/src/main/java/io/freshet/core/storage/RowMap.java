@@ -1,5 +1,6 @@
 package io.freshet.core.storage;
 
+import java.util.List;
 /** A map from encoded keys to encoded rows. The slices that it gives out are valid until it next changes. */
 public interface RowMap extends RowMapView {
     /** An empty map on the heap. It takes about 200 bytes, and some 20 for each entry beyond the entry's own. */
@@ -29,6 +30,12 @@ public interface RowMap extends RowMapView {
 
     /** Hints that keys with the first {@code count} of these places are about to be used. */
     void prefetch(long[] places, int count);
+
+    /**
+     * A way to add about so many entries, with keys and values of about this length in all. The map must be left alone
+     * until that has finished.
+     */
+    Filler filler(long entries, long bytes);
 
     /** Moves out the entries of the page that holds this place, and returns the place at which the next page starts. */
     long drainPage(long place, Visitor visitor);

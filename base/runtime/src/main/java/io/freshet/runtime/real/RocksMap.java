@@ -1,5 +1,7 @@
 package io.freshet.runtime.real;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
@@ -94,19 +96,41 @@ final class RocksMap implements DiskMap {
 
     @Override
     public void write(Consumer<Writer> changes) {
-        Path file = maps.nextFolder();
+        write(List.of(changes), tasks -> tasks.forEach(Runnable::run));
+    }
+
+    @Override
+    public void write(List<Consumer<Writer>> parts, Consumer<List<Runnable>> runner) {
+        List<Path> files = Stream.generate(maps::nextFolder).limit(parts.size()).toList();
         hold("write", this, () -> {
             database.setSpare(null);
             awaitCompaction();
-            if (writeFile(file, changes)) {
-                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a
-                // loop.
-                Files.copy(file, OutputStream.nullOutputStream());
+            runner.accept(IntStream.range(0, parts.size())
+                    .<Runnable>mapToObj(part -> () -> prepareFile(files.get(part), parts.get(part)))
+                    .toList());
+            List<String> written = files.stream().filter(Files::exists).map(Path::toString).toList();
+            if (!written.isEmpty()) {
                 try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
-                    database.rocks.ingestExternalFile(List.of(file.toString()), moving);
+                    database.rocks.ingestExternalFile(written, moving);
                 }
             }
-            return Files.deleteIfExists(file);
+            for (Path file : files) {
+                Files.deleteIfExists(file);
+            }
+            return files;
+        });
+    }
+
+    /** Leaves no file if there are no changes. */
+    private void prepareFile(Path file, Consumer<Writer> changes) {
+        var _ = RocksMaps.attempt("write", file, () -> {
+            if (writeFile(file, changes)) {
+                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a loop.
+                Files.copy(file, OutputStream.nullOutputStream());
+            } else {
+                Files.deleteIfExists(file);
+            }
+            return file;
         });
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.connect.api;
 
+import java.nio.ByteBuffer;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
@@ -33,5 +34,17 @@ public final class Keys {
     public static boolean isDigest(TableDef table, Slice key) {
         long tag = tagOf(key);
         return tag == WHOLE ? table.primaryKey().isEmpty() : (tag & 1) == 1;
+    }
+
+    /** The key under which one of several equal rows is stored. */
+    public static Slice numbered(Slice digest, long number) {
+        return Slice.of(ByteBuffer.allocate(digest.length() + Long.BYTES)
+                .put(digest.data(), digest.offset(), digest.length())
+                .putLong(number)
+                .array());
+    }
+
+    public static Slice digestOf(Slice numbered) {
+        return new Slice(numbered.data(), numbered.offset(), numbered.length() - Long.BYTES);
     }
 }

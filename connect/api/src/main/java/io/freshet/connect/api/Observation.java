@@ -1,5 +1,6 @@
 package io.freshet.connect.api;
 
+import io.freshet.source.log.RowBlock;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +46,15 @@ public sealed interface Observation {
     /**
      * A chunk's rows.
      *
-     * @param blocks inserts, a few hundred kilobytes to each
+     * @param blocks from {@link ChunkRows}
      * @param upto every commit that the read has seen, DDL included, is at or before this position
      * @param end no row of the range's segment had this address or a higher one
      */
-    record Read(long request, List<byte[]> blocks, long rows, long upto, long end) implements Answer {}
+    record Read(long request, List<RowBlock> blocks, long upto, long end) implements Answer {
+        public long rows() {
+            return blocks.stream().mapToLong(RowBlock::rows).sum();
+        }
+    }
 
     record Pinned(long request, Cut cut) implements Answer {}
 

@@ -1,5 +1,6 @@
 package io.freshet.postgres.copy;
 
+import java.util.concurrent.Executor;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
@@ -32,7 +33,8 @@ public final class ChunkReaders implements AutoCloseable {
     private final Sessions sessions;
     private final PostgresSourceDef.Server server;
     private final Consumer<Observation.Answer> answers;
-    private final Writers writers = new Writers();
+    private final Executor parsers;
+ private final Writers writers = new Writers();
 
     @SuppressWarnings("ThreadLocalUsage") // Its threads end with it.
     private final ThreadLocal<ChunkSession> own = new ThreadLocal<>();
@@ -42,7 +44,8 @@ public final class ChunkReaders implements AutoCloseable {
     private final Map<Long, ExecutorService> pinned = new ConcurrentHashMap<>();
 
     /** The caller closes the sessions. */
-    public ChunkReaders(Sessions sessions, PostgresSourceDef.Server server, Consumer<Observation.Answer> answers) {
+    public ChunkReaders(Sessions sessions, PostgresSourceDef.Server server, Executor parsers, Consumer<Observation.Answer> answers) {
+ this.parsers = parsers;
         this.sessions = sessions;
         this.server = server;
         this.answers = answers;
@@ -94,7 +97,7 @@ public final class ChunkReaders implements AutoCloseable {
         executor.execute(() -> {
             try {
                 if (own.get() == null || !own.get().isOpen()) {
-                    own.set(new ChunkSession(sessions.open(server, ChunkSession.TIMEOUT), writers));
+                    own.set(new ChunkSession(sessions.open(server, ChunkSession.TIMEOUT), writers, parsers));
                 }
                 answers.accept(work.run(own.get()));
             } catch (SQLException | RuntimeException e) {

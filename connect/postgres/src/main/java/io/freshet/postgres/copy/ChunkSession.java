@@ -1,5 +1,10 @@
 package io.freshet.postgres.copy;
 
+import io.freshet.postgres.decode.EditEncoder;
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import io.freshet.connect.api.ChunkRows;
+import io.freshet.source.log.RowBlock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.connect.api.Chunk;
@@ -70,11 +75,13 @@ final class ChunkSession implements AutoCloseable {
 
     private final Session session;
     private final Writers writers;
+ private final Executor parsers;
     private final VisibleEnd end;
     private boolean pinned;
     private boolean open = true;
 
-    ChunkSession(Session session, Writers writers) throws SQLException {
+    ChunkSession(Session session, Writers writers, Executor parsers) throws SQLException {
+ this.parsers = parsers;
         this.session = session;
         this.writers = writers;
         session.execute(SETTINGS);
@@ -130,8 +137,7 @@ final class ChunkSession implements AutoCloseable {
     }
 
     private Observation.Answer copy(Chunk chunk, Followed table) throws SQLException {
-        List<byte[]> blocks = new ArrayList<>();
-        long rows = 0;
+        ChunkParser rows = new ChunkParser(chunk, parsers);
         long addresses = 0;
         for (long oid : chunk.rows() instanceof Chunk.Range range ? List.of(range.segment()) : leavesOf(chunk.part())) {
             Layout.Leaf leaf = table.published().leaf(oid).orElseThrow(ChunkSession::gone);
@@ -153,25 +159,25 @@ final class ChunkSession implements AutoCloseable {
             RowQuery query = found.bounds() == null
                     ? new RowQuery(session, "ONLY " + found.name(), oid)
                     : RowQuery.of(session, table.published());
-            RowQuery.Inserts inserts = query.read(
+            Supplier<EditEncoder> encoders = () -> table.encoderFor(oid, table.columnNames());
+ query.read(
                     table.columnNames(),
                     found.bounds() == null
                             ? condition
                             : found.bounds() + " AND tableoid = " + oid + "::oid AND " + condition,
-                    table.encoderFor(oid, table.columnNames()),
-                    chunk.mostBytes(),
-                    pinned);
-            if (inserts == null) {
+                    // A pinned snapshot must outlast a chunk that is too big.
+ line -> rows.add(line, encoders) || pinned);
+            if (rows.isTooBig()) {
                 open = pinned;
                 return new Observation.Refused(
                         chunk.request(), Observation.Refused.Cause.TOO_BIG, "its rows are too long");
             }
-            blocks.addAll(inserts.blocks());
-            rows += inserts.rows();
-            addresses = found.bytes() / found.pageBytes() * found.addressesPerPage();
+            
+            rows.flush(encoders);
+ addresses = found.bytes() / found.pageBytes() * found.addressesPerPage();
         }
         // Only now, since a query finds its names in the catalog as that is once it has its locks.
-        return new Observation.Read(chunk.request(), blocks, rows, end.read(session), addresses);
+        return new Observation.Read(chunk.request(), rows.blocks(), end.read(session), addresses);
     }
 
     private Located locate(Followed table, Layout.Leaf leaf) throws SQLException {

@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.connect.api.ChunkRows;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -74,9 +75,12 @@ public final class EditEncoder {
                 .toArray(ValueType[]::new);
     }
 
-    /** Adds the insert of one line of COPY's text format, which is spoilt. */
-    public void insertLine(byte[] copied, RowBuilder out) {
-        insert(line.readLine(copied), out);
+    /** Adds the row of one line of COPY's text format, which is spoilt. */
+    public void addLine(byte[] copied, ChunkRows rows) {
+        if (fits(line.readLine(copied))) {
+            Slice encoded = encode(line, line);
+            rows.add(keyOf(line, line, key), encoded);
+        }
     }
 
     /** The size of a row with the biggest value so far in each column, which updates may have put together. */

@@ -1,5 +1,9 @@
 package io.freshet.postgres.decode;
 
+import java.util.function.Predicate;
+import io.freshet.connect.api.ChunkRows;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.log.RowBlock;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.server.CodePage;
@@ -22,7 +26,7 @@ import org.postgresql.copy.CopyOut;
  */
 @SuppressWarnings("InlineFormatString") // Long queries read better with names.
 public record RowQuery(Session session, String from, long oid) {
-    private static final int BLOCK_BYTES = 256 << 10;
+    
 
     /**
      * A query can name a table only by its name, and no lock keeps a schema from being renamed. So the query itself checks which
@@ -45,48 +49,24 @@ public record RowQuery(Session session, String from, long oid) {
                   AND has_schema_privilege(oprnamespace, 'USAGE')), '=')
             FROM pg_attribute WHERE attrelid = %d AND attnum > 0""";
 
-    /** Rows as inserts. */
-    public record Inserts(List<byte[]> blocks, long rows) {}
-
     /** For a whole table, under the name by which it was described. */
     public static RowQuery of(Session session, Layout.Table table) {
         return new RowQuery(session, table.from(), table.oid());
     }
 
     /**
-     * The rows that meet a condition, in which the relation is called {@code t}.
+     * Reads the rows that meet a condition, in which the relation is called {@code t}.
      *
-     * @param drains whether the session is still wanted if there are too many. If not, it is closed then.
-     * @return null if there are several, and they take more than {@code mostBytes}
+     * @param lines takes each in COPY's text format. If it gives false, the session is closed.
      */
-    public @Nullable Inserts read(
-            List<String> columns, String condition, EditEncoder encoder, int mostBytes, boolean drains)
-            throws SQLException {
+    public void read(List<String> columns, String condition, Predicate<byte[]> lines) throws SQLException {
         CopyFrames frames = select(columns, condition);
-        List<byte[]> blocks = new ArrayList<>();
-        RowBuilder block = new RowBuilder();
-        long bytes = 0;
-        long rows = 0;
         for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
-            if (bytes <= mostBytes) {
-                encoder.insertLine(line, block);
-                rows++;
-            } else if (drains) {
-                rows = -1;
-            } else {
+            if (!lines.test(line)) {
                 session.abort();
-                return null;
-            }
-            if (block.length() >= BLOCK_BYTES) {
-                bytes += block.length();
-                blocks.add(block.toBytes());
-                block.clear();
+                return;
             }
         }
-        if (block.length() > 0) {
-            blocks.add(block.toBytes());
-        }
-        return rows < 0 ? null : new Inserts(blocks, rows);
     }
 
     /** Starts to read these columns of such rows. */

@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.runtime.Pool;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
@@ -59,7 +60,7 @@ final class Follower implements AutoCloseable {
         this.control = sessions.openForReplication(server, TIMEOUT);
         this.watch = new CatalogWatch(control, source.publication());
         this.pending = new PendingDdl(sessions, server, control);
-        this.chunks = new ChunkReaders(sessions, server, answers);
+        this.chunks = new ChunkReaders(sessions, server, task -> bench.env().pool().execute(Pool.Priority.BULK, task), answers);
     }
 
     Observation open(@Nullable String snapshotReason) throws SQLException, Stall, InterruptedException {

@@ -1,5 +1,10 @@
 package io.freshet.postgres.server;
 
+import java.util.ArrayList;
+import io.freshet.connect.api.Keys;
+import io.freshet.connect.api.Part;
+import io.freshet.connect.api.Chunk;
+import io.freshet.connect.api.ChunkRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,13 +37,12 @@ class CopyByNameTest {
                     Publication.describe(session, "p").layout());
             Followed table = tables.getFirst();
             RowQuery query = RowQuery.of(session, table.published());
-            EditEncoder encoder = table.encoderFor(table.published().oid(), table.columnNames());
-            assertThat(query.read(table.columnNames(), "true", encoder, 1000, true)
-                            .rows())
-                    .isOne();
+            List<byte[]> lines = new ArrayList<>();
+            query.read(table.columnNames(), "true", lines::add);
+            assertThat(lines).hasSize(1);
 
             session.execute("ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live");
-            assertThatThrownBy(() -> query.read(table.columnNames(), "true", encoder, 1000, true))
+            assertThatThrownBy(() -> query.read(table.columnNames(), "true", lines::add))
                     .hasMessageContaining("another table has taken the name live.t");
         }
     }

@@ -100,6 +100,16 @@ public sealed interface LogEntry {
     @Tag(18)
     record Delivered(long sequence) implements LogEntry {}
 
+    /**
+     * A {@link Fill} of many new rows.
+     *
+     * @param expected about how many the table is yet to get, with these, or 0 if that is not known
+     * @param skipped ascending, the numbers of the rows that are not to be added
+     * @param changes to be made afterwards
+     */
+    @Tag(30)
+    record Load(long tableId, List<RowBlock> blocks, long expected, int[] skipped, byte[] changes) implements LogEntry {}
+
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
 
@@ -114,6 +124,7 @@ public sealed interface LogEntry {
                     Retire _,
                     Purge _,
                     Fill _,
+ Load _,
                     Forget _,
                     Index _,
                     SparseCommits _,
@@ -140,6 +151,7 @@ public sealed interface LogEntry {
                     Retire _,
                     Purge _,
                     Fill _,
+ Load _,
                     Forget _,
                     Index _,
                     EmptyCommit _,

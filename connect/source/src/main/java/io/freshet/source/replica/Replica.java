@@ -1,5 +1,7 @@
 package io.freshet.source.replica;
 
+import io.freshet.source.state.BulkLoad;
+import io.freshet.source.log.LogEntry;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
@@ -128,6 +130,9 @@ public final class Replica {
         if (recopy != null) {
             database = new Database(Database.Use.REPLICA, entry.point());
             return;
+        }
+        if (entry.entry() instanceof LogEntry.Load load) {
+            new BulkLoad(env.pool(), storage).replay(database, load);
         }
         database.apply(entry);
         pusher.onApplied(entry);

@@ -104,8 +104,8 @@ final class ReplicaLog {
     void append(CommittedEntry entry, long wallMicros) {
         Stored stored = new Stored(VERSION, wallMicros, entry);
         remember(stored);
-        // To compress a copy's rows takes twice as long as to store them.
-        segments.append(entry.point().sequence(), RECORDS.encode(stored), !(entry.entry() instanceof LogEntry.Fill));
+        
+        segments.append(entry.point().sequence(), RECORDS.encode(stored), !(entry.entry() instanceof LogEntry.Load));
     }
 
     /** Forgets everything, and goes on after this point. */

@@ -124,7 +124,7 @@ public final class Database implements MapOwner {
         return table != null && table.definition() != null;
     }
 
-    /** Applies the next entry. */
+    /** Applies the next entry. The rows of a {@link LogEntry.Load} are for a {@link BulkLoad} to add first. */
     public void apply(CommittedEntry next) {
         if (next.entry() instanceof LogEntry.Commits commits) {
             writeAll(commits.changes());
@@ -158,7 +158,7 @@ public final class Database implements MapOwner {
                 doubt = doubting.doubt();
                 hasUncheckedCommits = doubt == Doubt.WITNESSED || (hasUncheckedCommits && doubt != Doubt.NONE);
             }
-            case LogEntry.SparseCommits _, LogEntry.Fill _, LogEntry.Delivered _ -> {}
+            case LogEntry.SparseCommits _, LogEntry.Fill _, LogEntry.Load _, LogEntry.Delivered _ -> {}
             case LogEntry.Forget forget -> {
                 tables.remove(forget.tableId());
                 staged.remove(forget.tableId());

@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.source.log.RowBlock;
 import io.freshet.runtime.Env;
 import io.freshet.source.log.LogEntry;
 import io.freshet.storage.Storage;
@@ -43,6 +44,7 @@ public final class Housekeeper {
                 pieces = 0;
             }
             case LogEntry.Index _ -> wake();
+ case LogEntry.Load load -> storage.noteWritten(RowBlock.plainBytesOf(load.blocks()));
             default -> {}
         }
     }

@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.core.storage.Filler;
 import io.freshet.core.Check;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
@@ -224,6 +225,21 @@ public final class Table implements MapOwner {
 
     void define(TableDef table) {
         definition = table;
+    }
+
+    SpillingMap base() {
+        return base;
+    }
+
+    /** Whether a new row needs nothing but to be added to the {@link #base}. */
+    boolean takesFiller() {
+        return unmerged.isEmpty() && indexes.isEmpty() && !purged;
+    }
+
+    /** Counts the rows that a filler of the base has added. */
+    void finish(Filler filler, long rows, long bytes) {
+        filler.finish(rows, bytes);
+        rowCount += rows;
     }
 
     /** The base, and then the big transactions that are yet to be merged, oldest first. */

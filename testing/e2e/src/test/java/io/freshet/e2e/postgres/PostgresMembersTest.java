@@ -129,7 +129,7 @@ class PostgresMembersTest {
             BlockingQueue<Observation.Answer> answers = new LinkedBlockingQueue<>();
             Part part = table.parts().getFirst();
             assertThat(part.segments()).hasSize(1);
-            try (ChunkReaders chunks = new ChunkReaders(sessions, server, answers::add)) {
+            try (ChunkReaders chunks = new ChunkReaders(sessions, server, Runnable::run, answers::add)) {
                 chunks.read(
                         new Chunk(
                                 1,

@@ -102,17 +102,26 @@ class DiskMapModelTest {
         }
 
         private void write(int from, int to) {
-            map.write(writer -> {
-                for (int key = from; key < to; key += 1 + random.nextInt(3)) {
-                    if (!model.isEmpty() && random.nextInt(3) == 0) {
-                        model.remove(key);
-                        writer.write(bytes(key), null);
-                    } else {
-                        model.put(key, random.nextInt());
-                        writer.write(bytes(key), bytes(model.get(key)));
-                    }
+            int middle = (from + to) / 2;
+            if (from % 2 == 0) {
+                map.write(writer -> write(writer, from, to));
+            } else {
+                map.write(
+                        List.of(writer -> write(writer, from, middle), _ -> {}, writer -> write(writer, middle, to)),
+                        tasks -> tasks.forEach(Runnable::run));
+            }
+        }
+
+        private void write(DiskMap.Writer writer, int from, int to) {
+            for (int key = from; key < to; key += 1 + random.nextInt(3)) {
+                if (!model.isEmpty() && random.nextInt(3) == 0) {
+                    model.remove(key);
+                    writer.write(bytes(key), null);
+                } else {
+                    model.put(key, random.nextInt());
+                    writer.write(bytes(key), bytes(model.get(key)));
                 }
-            });
+            }
         }
 
         private void compare(Kept old) {

@@ -1,5 +1,8 @@
 package io.freshet.connect.capture.follow;
 
+import java.util.List;
+import io.freshet.source.log.RowBlock;
+import io.freshet.core.Check;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import org.jspecify.annotations.Nullable;
@@ -25,5 +28,16 @@ final class ChunkRequest {
     /** Whether a log with this head has every commit that it saw, and has dealt with any DDL that it met. */
     boolean isPassedBy(long head) {
         return answer != null && answer.upto() <= head;
+    }
+
+    /** The next blocks to log: one, and then more until they have so many bytes. */
+    List<RowBlock> nextBlocks(int bytes) {
+        List<RowBlock> all = Check.notNull(answer, "the answer").blocks();
+        int first = loggedBlocks;
+        long taken = 0;
+        do {
+            taken += all.get(loggedBlocks++).plainBytes();
+        } while (taken < bytes && loggedBlocks < all.size());
+        return all.subList(first, loggedBlocks);
     }
 }

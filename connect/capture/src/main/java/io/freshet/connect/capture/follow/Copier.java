@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.follow;
 
+import io.freshet.source.log.RowBlock;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Cut;
@@ -31,6 +32,9 @@ final class Copier {
 
     /** Commits wait behind the chunks that are on their way, unless no view can take them yet. */
     private static final int BYTES_IN_FLIGHT = 1 << 20;
+
+    /** Enough rows for several threads to add. */
+    private static final int COMMAND_BYTES = 4 << 20;
 
     private static final int LEAST_CHUNK_BYTES = 256 << 10;
     private static final int MOST_CHUNK_BYTES = 8 << 20;
@@ -174,7 +178,7 @@ final class Copier {
             request.answer = read;
             request.job.onRead(
                     request.chunk.rows(),
-                    read.blocks().stream().mapToLong(block -> block.length).sum(),
+                    RowBlock.plainBytesOf(read.blocks()),
                     attempt.env.nanoTime() - request.askedAtNanos,
                     chunkBytes());
             expedite(read.upto());
@@ -368,7 +372,7 @@ final class Copier {
                 return;
             }
             attempt.append(new Command.Chunk(
-                    job.copy.id(), request.chunk.after(), read.blocks().get(request.loggedBlocks++)));
+                    job.copy.id(), request.chunk.after(), request.nextBlocks(isSnapshot() ? COMMAND_BYTES : BYTES_IN_FLIGHT / LEEWAY)));
         }
         if (request.chunk.rows() instanceof Chunk.Range(long segment, long from, long to)) {
             Command.Copied copied = new Command.Copied(job.copy.id(), segment, from, to, read.end(), read.rows());

@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.follow;
 
+import io.freshet.source.log.RowBlock;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.capture.log.Command;
 import io.freshet.connect.capture.log.Intake;
@@ -86,12 +87,8 @@ final class Try {
         }
         follow(command);
         byte[] encoded = Command.CODEC.encode(command);
-        // These are small to send and big to apply.
-        int weight =
-                command instanceof Command.Sweep || command instanceof Command.Purge || command instanceof Command.Merge
-                        ? Stretches.WEIGHT
-                        : encoded.length;
-        appended++;
+        int weight = weightOf(command, encoded);
+appended++;
         bytesInFlight += weight;
         log.append(encoded);
         log.whenApplied(() -> {
@@ -180,6 +177,15 @@ final class Try {
     void close() {
         closed = true;
         onClosed.run();
+    }
+
+    /** Some are small to send and big to apply. */
+    private static int weightOf(Command command, byte[] encoded) {
+        return switch (command) {
+            case Command.Sweep _, Command.Purge _, Command.Merge _ -> Stretches.WEIGHT;
+            case Command.Chunk chunk -> RowBlock.plainBytesOf(chunk.blocks());
+            default -> encoded.length;
+        };
     }
 
     private void follow(Command command) {

@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.source.state.BulkLoad;
 import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Standing;
@@ -78,6 +79,7 @@ final class CapturedTables {
     private static final LogPoint START = new LogPoint(0, 0, 0);
 
     private final Pool pool;
+ private final BulkLoad bulkLoad;
     private final EntryWindow window;
     private final Housekeeper housekeeper;
     private final PartCopies copies = new PartCopies();
@@ -94,6 +96,7 @@ final class CapturedTables {
 
     CapturedTables(Env env, Storage storage) {
         this.pool = env.pool();
+ this.bulkLoad = new BulkLoad(pool, storage);
         this.window = EntryWindow.ofVoter(env);
         this.housekeeper = new Housekeeper(env, storage, () -> database);
     }
@@ -280,7 +283,7 @@ final class CapturedTables {
                 recopy(recopy.started(), recopy.ended());
                 yield null;
             }
-            case Command.Chunk chunk -> resolver.chunk(chunk);
+            case Command.Chunk chunk -> resolver.chunk(chunk, bulkLoad);
             case Command.Copied copied -> {
                 copies.put(copies.withId(copied.copy()).after(copied));
                 yield null;

@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.source.log.RowBlock;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Mark;
 import io.freshet.core.codec.Codec;
@@ -105,7 +106,7 @@ public sealed interface Command {
 
     /** Inserts from a chunk that sees every change up to a position, and none beyond the head. */
     @Tag(24)
-    record Chunk(long copy, long after, byte[] edits) implements Command {}
+    record Chunk(long copy, long after, List<RowBlock> blocks) implements Command {}
 
     /** The log has had the rows whose addresses are in {@code [from, to)}, and there was none from {@code end} on. */
     @Tag(25)

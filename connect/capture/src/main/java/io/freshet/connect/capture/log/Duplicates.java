@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Keys;
 import io.freshet.core.storage.Slice;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
@@ -9,40 +10,35 @@ import java.util.function.Predicate;
  * under that digest and the numbers from 0 up, with no gap.
  */
 final class Duplicates {
+    
+
     private Duplicates() {}
 
     /** The key for one more of these rows. */
     static Slice next(Slice digest, Predicate<Slice> exists) {
-        return key(digest, count(digest, exists));
+        return Keys.numbered(digest, count(digest, exists));
     }
 
     /** The key of the last of these rows, or one that is not in use if there is none. */
     static Slice last(Slice digest, Predicate<Slice> exists) {
-        return key(digest, Math.max(0, count(digest, exists) - 1));
+        return Keys.numbered(digest, Math.max(0, count(digest, exists) - 1));
     }
 
     private static long count(Slice digest, Predicate<Slice> exists) {
         long least = 0;
         long most = 0;
-        while (exists.test(key(digest, most))) {
+        while (exists.test(Keys.numbered(digest, most))) {
             least = most + 1;
             most = 2 * most + 1;
         }
         while (least < most) {
             long middle = (least + most) >>> 1;
-            if (exists.test(key(digest, middle))) {
+            if (exists.test(Keys.numbered(digest, middle))) {
                 least = middle + 1;
             } else {
                 most = middle;
             }
         }
         return least;
-    }
-
-    private static Slice key(Slice digest, long number) {
-        return Slice.of(ByteBuffer.allocate(digest.length() + Long.BYTES)
-                .put(digest.data(), digest.offset(), digest.length())
-                .putLong(number)
-                .array());
     }
 }

@@ -66,4 +66,9 @@ final class PartCopies {
     Collection<PartCopy> ofTable(long tableId) {
         return byTable.containsKey(tableId) ? byTable.get(tableId).values() : List.of();
     }
+
+    /** About how many more rows a copy's target will get, from all its parts. */
+    long rowsToComeFor(PartCopy copy) {
+        return CopyExtent.of(copy.beside() ? List.of(copy) : ofTable(copy.tableId())).rowsToCome();
+    }
 }

@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.runtime.SideBySide;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Pool;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class PieceRows implements Rows {
     private static final int KEYS_PER_TURN = 64;
     private static final int MOST_HELPERS = 4;
+ private static final int TURNS_PER_HELPER = 4;
 
     private record Address(long tableId, Slice key) {}
 
@@ -65,7 +67,7 @@ final class PieceRows implements Rows {
         int turns = Math.ceilDiv(wanted.size(), KEYS_PER_TURN);
         SideBySide.run(
                 pool,
-                MOST_HELPERS,
+ Math.min(MOST_HELPERS, turns / TURNS_PER_HELPER),
                 turns,
                 turn -> wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))
                         .forEach(Row::found));

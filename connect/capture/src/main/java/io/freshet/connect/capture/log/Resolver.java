@@ -1,5 +1,8 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.storage.Storage;
+import io.freshet.source.state.BulkLoad;
+
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Keys;
 import io.freshet.core.Check;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Resolver {
 
-    private static final int PREFETCHED = 32;
+    
 
     private final Database database;
     private final PartCopies copies;
@@ -143,56 +146,28 @@ final class Resolver {
         return new LogEntry.Fill(changes.toBytes());
     }
 
-    LogEntry.Fill chunk(Command.Chunk chunk) {
+    /** Most rows are new to the table, and untouched by the stream. Only the others need a {@link Confluence}. */
+    LogEntry.Load chunk(Command.Chunk chunk, BulkLoad load) {
         start();
         PartCopy copy = copies.withId(chunk.copy());
-
-        // Such inserts are their own changes, unless they are for a table of the copy's own.
-        int untouched = copy.beside() || copy.part().counted() || hasRows(copy.gone()) || hasRows(copy.partial())
-                ? 0
-                : insertWhileNew(copy.tableId(), chunk.edits());
-        if (untouched == chunk.edits().length) {
-            return new LogEntry.Fill(chunk.edits());
-        }
-        changes.addEncoded(chunk.edits(), 0, untouched);
+        long expected = copies.rowsToComeFor(copy);
+Table gone = database.find(copy.gone());
+        Table partial = database.find(copy.partial());
+        List<BulkLoad.Row> left = load.addNew(database.table(copy.target()), chunk.blocks(), expected, row -> has(gone, row.key()) || has(partial, row.key()));
+        chunk.blocks().forEach(block -> widen(copy.tableId(), block.widest()));
         Confluence confluence = new Confluence(copy, stored());
-        BinaryOperator<Slice> complete =
-                (partial, row) -> measured(copy.tableId(), complete(copy.tableId(), partial, row));
-        for (Changes insert = new Changes(chunk.edits(), untouched, chunk.edits().length); insert.next(); ) {
+        for (BulkLoad.Row row : left) {
             confluence.fill(
-                    insert.key(),
-                    measured(copy.tableId(), Check.notNull(insert.newRow(), "a chunk's row")),
+                    copy.part().counted() ? Keys.digestOf(row.key()) : row.key(),
+                    row.value(),
                     chunk.after(),
-                    complete);
+                    (sent, read) -> measured(copy.tableId(), complete(copy.tableId(), sent, read)));
         }
-        return new LogEntry.Fill(changes.toBytes());
+        return new LogEntry.Load(copy.target(), chunk.blocks(), expected, left.stream().mapToInt(BulkLoad.Row::number).toArray(), changes.toBytes());
     }
 
-    /** Makes inserts until one's key is in use, and says where that one starts. Many misses of the cache at once take little longer than one. */
-    private int insertWhileNew(long tableId, byte[] inserts) {
-        Table table = database.table(tableId);
-        long[] places = new long[PREFETCHED];
-        Changes ahead = Changes.of(inserts);
-        Changes insert = Changes.of(inserts);
-        for (int count = PREFETCHED; count == PREFETCHED; ) {
-            for (count = 0; count < PREFETCHED && ahead.next(); count++) {
-                places[count] = ahead.key().place();
-            }
-            table.prefetch(places, count);
-            for (int i = 0; i < count && insert.next(); i++) {
-                Slice key = insert.key();
-                if (table.get(key) != null) {
-                    return insert.start();
-                }
-                table.write(key, null, measured(tableId, Check.notNull(insert.newRow(), "a chunk's row")));
-            }
-        }
-        return inserts.length;
-    }
-
-    private boolean hasRows(long tableId) {
-        Table table = database.find(tableId);
-        return table != null && table.rowCount() > 0;
+    private static boolean has(@Nullable Table table, Slice key) {
+        return table != null && table.rowCount() > 0 && table.get(key) != null;
     }
 
     LogEntry.Fill purge(Command.Purge purge, Pool pool) {
@@ -375,11 +350,15 @@ final class Resolver {
         return Edits.complete(Edits.shorten(definition, sent, excess), oldRow, scratch);
     }
 
-    private Slice measured(long table, Slice row) {
-        if (row.length() > widest.get(table)) {
-            widest.put(table, row.length());
+    private void widen(long table, int length) {
+        if (length > widest.get(table)) {
+            widest.put(table, length);
             widestRows = new TreeMap<>(widest);
         }
+    }
+
+    private Slice measured(long table, Slice row) {
+        widen(table, row.length());
         return row;
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.runtime.SideBySide;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;

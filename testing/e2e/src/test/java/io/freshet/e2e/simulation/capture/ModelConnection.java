@@ -1,5 +1,7 @@
 package io.freshet.e2e.simulation.capture;
 
+import io.freshet.connect.api.ChunkRows;
+import io.freshet.source.log.RowBlock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.connect.api.Change;
@@ -175,19 +177,18 @@ final class ModelConnection implements Connection {
                 return new Observation.Refused(chunk.request(), Observation.Refused.Cause.TOO_BIG, "it is too big");
             }
             cluster.reads.add(new ModelCluster.Read(chunk, rows.size()));
-            List<byte[]> blocks = new ArrayList<>();
+            List<RowBlock> blocks = new ArrayList<>();
             for (ModelTable.Row row : rows) {
                 ModelTable.Row read = table.swapped() == entry.swapped()
                         ? row
                         : new ModelTable.Row(row.key(), row.doc(), row.value());
-                RowBuilder insert = new RowBuilder();
-                Edits.insert(insert, chunk.tableId(), keyOf(table, id, read), rowOf(read, false));
-                blocks.add(insert.toBytes());
+                ChunkRows one = new ChunkRows(chunk.part(), 0);
+ one.add(keyOf(table, id, read), rowOf(read, false));
+ blocks.addAll(one.finish());
             }
             return new Observation.Read(
                     chunk.request(),
                     blocks,
-                    rows.size(),
                     link.flaw == Flaw.LETS_CHUNKS_OVERTAKE ? 0 : now.upto(),
                     ModelTable.ADDRESSES);
         });

@@ -1,18 +1,18 @@
-package io.freshet.connect.capture.log;
+package io.freshet.runtime;
 
-import io.freshet.runtime.Pool;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
-/** Lets other threads help a loop to read its tables. The loop takes part, so it changes nothing until every turn has ended. */
-final class SideBySide {
-    private static final int TURNS_PER_HELPER = 4;
+/** Lets other threads help a loop with its tables. The loop takes part, so it does nothing else until every turn has ended. */
+public final class SideBySide {
+    
 
     private SideBySide() {}
 
     /** Does the turns from 0 up, in any order. */
-    static void run(Pool pool, int mostHelpers, int turns, IntConsumer work) {
+    public static void run(Pool pool, int mostHelpers, int turns, IntConsumer work) {
         AtomicInteger begun = new AtomicInteger();
         AtomicInteger left = new AtomicInteger(turns);
         CompletableFuture<Boolean> done = new CompletableFuture<>();
@@ -29,7 +29,7 @@ final class SideBySide {
                 throw e;
             }
         };
-        for (int i = 0; i < Math.min(Math.min(mostHelpers, pool.threads() - 1), turns / TURNS_PER_HELPER); i++) {
+        for (int i = 0; i < Math.min(Math.min(mostHelpers, pool.threads() - 1), turns - 1); i++) {
             pool.execute(Pool.Priority.PROMPT, helper);
         }
         helper.run();
