@@ -161,10 +161,7 @@ final class BatchReader {
             bench.hastener().nudge();
         }
         if (!begun || batch.awaitsLook() || !batch.items().isEmpty() || batch.ticket() > witnessed) {
-            followTables(batch.items(), batch.upto());
-            if (watch.mayHaveMissedMembers()) {
-                changes.add(before(control.position()));
-            }
+            followTables(batch.items(), batch.upto(), changes);
             if (batch.awaitsLook()) {
                 bench.outbox().looked();
             }
@@ -197,7 +194,7 @@ final class BatchReader {
         };
     }
 
-    private void followTables(List<Outbox.Item> items, long upto) throws SQLException, Stall, InterruptedException {
+    private void followTables(List<Outbox.Item> items, long upto, List<Change> changes) throws SQLException, Stall, InterruptedException {
         Map<Long, String> doubts = new HashMap<>();
         Set<Integer> describing = new HashSet<>();
         List<Outbox.Truncation> truncated = new ArrayList<>();
@@ -221,9 +218,16 @@ final class BatchReader {
         if (!layout.stamp().equals(tables.ledger().stamp())) {
             throw Stall.movingOn("its publication was altered");
         }
+        Set<Long> visited = watch.takeVisited();
+        if (!begun && !visited.isEmpty()) {
+            // No parent was watched before this connection, which is no reason to set any aside.
+            changes.add(before(control.position()));
+            visited = Set.of();
+        }
         // The decoder waits for a look at each stranger that is newer than its description.
-        if (strangers || !doubts.isEmpty() || !tables.agreesWith(layout)) {
-            tables.follow(layout, doubts, handedOver);
+        if (strangers || !doubts.isEmpty() || !visited.isEmpty() || !tables.agreesWith(layout)) {
+ tables.follow(layout, doubts, handedOver);
+ tables.noteAltered(visited);
         }
         Map<Long, String> rewritten = tables.untruncated(truncated, upto);
         if (!rewritten.isEmpty()) {

@@ -186,6 +186,13 @@ final class Describer {
         decodedAfter = control.position();
     }
 
+    /** These tables may have been anything before the last description, which need not show that. */
+    void noteAltered(Set<Long> oids) {
+        ledger.tables().stream()
+                .filter(table -> oids.contains(table.published().oid()))
+                .forEach(table -> altered.add(table.id()));
+    }
+
     /**
      * The tables whose new files a stream that has come this far has not accounted for, each with the reason to copy it.
      *

@@ -79,9 +79,9 @@ public final class CatalogWatch {
         return fingerprint.startsWith("false");
     }
 
-    /** Whether a table may have had a partition or child since the last call that no description has shown. */
-    public boolean mayHaveMissedMembers() throws SQLException {
-        return parents.hasStirred();
+    /** The oids of the tables that may have had a partition or child since the last call, which no description has shown. */
+    public Set<Long> takeVisited() throws SQLException {
+        return parents.takeStirred();
     }
 
     /** In one snapshot with its fingerprint, so that no change falls between the two. */

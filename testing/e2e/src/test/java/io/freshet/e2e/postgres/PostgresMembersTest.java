@@ -71,6 +71,38 @@ class PostgresMembersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void membersThatComeAndGoWithoutAPauseStallNoOtherTable(boolean partitioned) throws SQLException {
+        String name = "churn_" + partitioned;
+        String member = partitioned ? "PARTITION OF %s FOR VALUES IN (%d)" : "(PRIMARY KEY (id)) INHERITS (%s)";
+        String parent = "(id int PRIMARY KEY)" + (partitioned ? " PARTITION BY LIST (id)" : "");
+        try (Following source = Following.start(
+                name,
+                Following.shared(1),
+                "CREATE TABLE t " + parent + "; CREATE TABLE first " + member.formatted("t", 0),
+                "CREATE TABLE calm " + parent + "; CREATE TABLE calm_first " + member.formatted("calm", 0),
+                "INSERT INTO first VALUES (0)")) {
+            source.createView(name + "_v", ALL);
+            source.createView(name + "_calm", "SELECT count(*) FROM $.calm");
+            try (Connection altering = source.connect(source.primary);
+                    Writer _ = new Writer(_ -> Following.rows(
+                            altering,
+                            "CREATE TABLE visitor " + member.formatted("t", 1) + "; INSERT INTO visitor VALUES (1)",
+                            "DROP TABLE visitor"))) {
+                for (int turn = 1; turn <= 10; turn++) {
+                    source.write("SELECT pg_sleep(0.2)", turn % 2 == 1 ? "INSERT INTO calm_first VALUES (0)" : "DELETE FROM calm");
+                    assertThat(run(
+                                    "SET statement_timeout = '20s'",
+                                    "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'",
+                                    "TABLE " + name + "_calm"))
+                            .containsExactly("" + turn % 2);
+                }
+            }
+            source.assertSame(name + "_v", ALL);
+        }
+    }
+
     @Test
     void noFrontierPassesDdlThatHasCommittedOnADecodedPrimaryAndIsNotYetVisible() throws SQLException {
         try (PostgresCluster servers = new PostgresCluster();

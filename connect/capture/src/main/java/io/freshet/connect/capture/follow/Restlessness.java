@@ -14,8 +14,12 @@ final class Restlessness {
     /** A table that is left alone for this long is done with. */
     private static final Duration CALM = Duration.ofMillis(500);
 
-    /** Alterations between which the log has found no moment. */
-    private record Streak(long firstNanos, long lastNanos, int length, long moments, boolean restless) {}
+    /**
+     * Alterations between which the log has found no moment.
+     *
+     * @param position where the upstream stood after the last
+     */
+    private record Streak(long firstNanos, long lastNanos, int length, long position, long moments, boolean restless) {}
 
     private final Env env;
     private final Intake log;
@@ -27,24 +31,24 @@ final class Restlessness {
     }
 
     /** Returns whether the table is restless. */
-    boolean onAltered(long tableId) {
+    boolean onAltered(long tableId, long position) {
         long now = env.nanoTime();
         Streak last = streaks.get(tableId);
         Streak streak = last == null || (!last.restless() && last.moments() != log.momentsFound())
-                ? new Streak(now, now, 1, log.momentsFound(), false)
+                ? new Streak(now, now, 1, position, log.momentsFound(), false)
                 : new Streak(
                         last.firstNanos(),
                         now,
                         last.length() + 1,
-                        last.moments(),
-                        last.length() + 1 >= LEAST_ALTERATIONS && now - last.firstNanos() >= LONGEST_STREAK.toNanos());
+                        position, last.moments(), last.length() + 1 >= LEAST_ALTERATIONS && now - last.firstNanos() >= LONGEST_STREAK.toNanos());
         streaks.put(tableId, streak);
         return streak.restless();
     }
 
     /** To be called after a batch that altered nothing. */
-    void onQuiet() {
-        streaks.values().removeIf(this::isOver);
+    void onQuiet(long head) {
+        // A stream that is behind by more than the time between two alterations would never get to a moment.
+        streaks.values().removeIf(streak -> isOver(streak) && head >= streak.position());
     }
 
     boolean hasCalmed(long tableId) {

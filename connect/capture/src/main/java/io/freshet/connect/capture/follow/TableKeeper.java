@@ -139,7 +139,7 @@ final class TableKeeper {
                 copier.distrustChunks(id);
                 plan.follow(id, before.getOrDefault(id, List.of()), parts.getOrDefault(id, List.of()), beside);
                 if (before.containsKey(id)
-                        && restlessness.onAltered(id)
+                        && restlessness.onAltered(id, origin.describedAt())
                         && beside
                         && snapshot == Revision.Snapshot.NONE) {
                     restless.add(id);
@@ -154,7 +154,7 @@ final class TableKeeper {
 
     /** A batch has come with no DDL. */
     void onQuiet() {
-        restlessness.onQuiet();
+        restlessness.onQuiet(attempt.head());
     }
 
     /** Sees to the copies, between two transactions and while no batch is asked for. */

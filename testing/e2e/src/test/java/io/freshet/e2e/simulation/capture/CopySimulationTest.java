@@ -117,6 +117,24 @@ class CopySimulationTest {
         assertThat(cluster.reads).isEmpty();
     }
 
+    @Test
+    void aTableThatIsAlteredMoreOftenThanTheStreamIsBehindStallsNoOther() {
+        CaptureScenario scenario = streaming();
+        ModelCluster cluster = scenario.clusters.get("a");
+        cluster.decodingLag = Duration.ofMillis(1500);
+        for (int round = 0; round < 3; round++) {
+            long head = cluster.primary().inserted;
+            for (int alteration = 0; alteration < 6; alteration++) {
+                alter(scenario, "plain", table -> table);
+                scenario.sim.runFor(Duration.ofMillis(900));
+            }
+            assertThat(scenario.shown.get("a_t")).isGreaterThan(head);
+        }
+        cluster.decodingLag = Duration.ZERO;
+        scenario.awaitViews();
+        assertThat(cluster.reads).isEmpty();
+    }
+
     private static CaptureScenario streaming() {
         CaptureScenario scenario = new CaptureScenario(3, Flaw.NONE);
         scenario.createViews();

@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation.capture;
 
+import java.util.TreeMap;
 import io.freshet.connect.api.ChunkRows;
 import io.freshet.source.log.RowBlock;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,7 +50,8 @@ final class ModelConnection implements Connection {
     private final Deque<Change> decoded = new ArrayDeque<>();
     private final Map<Long, ModelCluster.Snapshot> pins = new HashMap<>();
     private final Set<Long> unpinned = new HashSet<>();
-    private ModelDescription tables;
+    private final TreeMap<Long, Long> decodableAt = new TreeMap<>();
+ private ModelDescription tables;
     private long position;
     private boolean closed;
 
@@ -260,11 +262,15 @@ final class ModelConnection implements Connection {
     }
 
     private void decode() {
-        if (cluster.isDecodingStalled || adopting != null || (random.nextInt(4) == 0 && draft())) {
+        if (cluster.isDecodingStalled || adopting != null) {
+            return;
+        }
+        long upto = decodedUpto();
+        if (upto == cluster.decodable() && random.nextInt(4) == 0 && draft()) {
             return;
         }
         List<ModelCluster.Commit> small = new ArrayList<>();
-        for (ModelCluster.Commit commit : cluster.between(position, cluster.decodable())) {
+        for (ModelCluster.Commit commit : cluster.between(position, upto)) {
             if (!commit.work.truncates() && random.nextInt(20) > 0) {
                 small.add(commit);
                 continue;
@@ -278,7 +284,16 @@ final class ModelConnection implements Connection {
             }
             seal(commit, commit.work.writes());
         }
-        addWhole(small, cluster.decodable());
+        addWhole(small, upto);
+    }
+
+    private long decodedUpto() {
+        if (cluster.decodingLag.isZero()) {
+            return cluster.decodable();
+        }
+        decodableAt.put(link.env.nanoTime(), cluster.decodable());
+        Map.Entry<Long, Long> earlier = decodableAt.floorEntry(link.env.nanoTime() - cluster.decodingLag.toNanos());
+        return earlier == null ? position : Math.max(position, earlier.getValue());
     }
 
     /** Drafts the latest transaction ahead of the others, and returns true if it is to be adopted. If not, its rows are soon written again. */
