@@ -67,6 +67,11 @@ public final class Table implements MapOwner {
         return bytes;
     }
 
+    /** Whether a lookup may have to go to disk. */
+    public boolean hasSpilled() {
+        return base.hasSpilled();
+    }
+
     /** Null until the log has defined the table. */
     public @Nullable TableDef definition() {
         return definition;

@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import java.util.Arrays;
 import io.freshet.runtime.SideBySide;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
@@ -65,12 +66,24 @@ final class PieceRows implements Rows {
         }
         List<Row> wanted = List.copyOf(rows.values());
         int turns = Math.ceilDiv(wanted.size(), KEYS_PER_TURN);
+        boolean anyOnDisk = wanted.stream().anyMatch(row -> row.table.hasSpilled());
         SideBySide.run(
                 pool,
- Math.min(MOST_HELPERS, turns / TURNS_PER_HELPER),
+                anyOnDisk ? Math.min(MOST_HELPERS, turns / TURNS_PER_HELPER) : 0,
                 turns,
-                turn -> wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))
-                        .forEach(Row::found));
+                turn -> find(wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))));
+    }
+
+    /** A big transaction mostly stays with one table for long. */
+    private static void find(List<Row> some) {
+        long[] places = new long[some.size()];
+        Arrays.setAll(places, i -> some.get(i).key.place());
+        Row first = some.getFirst();
+        first.table.prefetch(places, places.length);
+        if (first.staged != null) {
+            first.staged.prefetch(places, places.length);
+        }
+        some.forEach(Row::found);
     }
 
     long[] tableIds() {
