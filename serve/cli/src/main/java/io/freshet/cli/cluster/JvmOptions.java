@@ -20,8 +20,8 @@ final class JvmOptions {
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
     private static final int QUIET_CONTROLLER_NODES = 100;
 
-    /** Until a fill's code is optimised, its threads all contend for the counters of its profile. */
-    private static final int WORKER_COMPILERS = 6;
+    /** Until the code of a fill or a copy is optimised, its threads all contend for the counters of its profile. */
+    private static final int BULK_COMPILERS = 6;
 
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
@@ -162,7 +162,7 @@ final class JvmOptions {
             return FIRST_COMPILER;
         }
         return machine.hasSpareCores()
-                ? List.of("-XX:CICompilerCount=" + (role == Role.WORKER ? WORKER_COMPILERS : 3))
+                ? List.of("-XX:CICompilerCount=" + (role == Role.WORKER || role == Role.CAPTURE ? BULK_COMPILERS : 3))
                 : List.of(
                         "-XX:CICompilerCount=2",
                         "-XX:FreqInlineSize=100",
