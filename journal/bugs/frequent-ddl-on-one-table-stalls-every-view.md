@@ -17,4 +17,12 @@ So while the next statement comes before a pass of `Pump` has ended, no moment i
 
 **Test.** `CopySimulationTest.aTableThatIsAlteredWithoutAPauseStallsNoOther`.
 
-**Left.** DDL without a pause on a table that has partitions or children still stalls the source, since the watch for members that came and went can't say which parent stirred.
+Two more stalls of the kind were mended later.
+
+- A table with partitions or children. The watch for members that came and went had one statement for all parents, so it could only refuse the whole source's moments. Each parent now has its own too, which is asked
+  when the common one has stirred. A parent that has stirred counts as altered. With partitions made and dropped without a pause, the other view was 0.4 s behind at worst when a primary was decoded, and 0.1 s with a standby.
+- A stream that is behind by more than the time between two alterations. Each streak ended after half a second of calm, and the next alteration refused the moments that the stream had yet to reach. A streak now lasts until the stream has passed its last alteration.
+
+`PostgresMembersTest.membersThatComeAndGoWithoutAPauseStallNoOtherTable` timed out once in its first 18 runs with partitions, on a busy machine, and left no evidence. A guess is that the server's decoder was slower than the DDL. The test now reports what it waited for.
+
+**Left.** A migration that alters hundreds of tables in turn, each once, gives no moment until it pauses.

@@ -98,6 +98,13 @@ class PostgresMembersTest {
                                     "TABLE " + name + "_calm"))
                             .containsExactly("" + turn % 2);
                 }
+            } catch (IllegalStateException e) {
+                throw new AssertionError(
+                        run("SELECT name, waiting_for FROM freshet.views") + ", with the standby's bytes to replay and to send "
+                                + source.query(
+                                        source.servers.standby(),
+                                        "SELECT pg_last_wal_receive_lsn() - pg_last_wal_replay_lsn(), max(pg_last_wal_replay_lsn() - sent_lsn) FROM pg_stat_replication"),
+                        e);
             }
             source.assertSame(name + "_v", ALL);
         }

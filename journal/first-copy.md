@@ -1,0 +1,46 @@
+# The speed of a first copy
+
+## The problem
+
+20 million rows took 60 s and 377 CPU seconds, where four `COPY` sessions take 5 s. The target is 8 s and 100.
+
+## The floor
+
+The rows are 1.4 GB as Freshet stores them. There are five copies of them, on three voters and two replicas, and five logs.
+
+| | Floor |
+| --- | --- |
+| The server writes text at 1 µs a row in each of four sessions | 5 s |
+| `CREATE SOURCE`, an election, a slot and the first chunk | 1 s |
+| So a loop has | 250 ns for each row |
+| Five logs of 1.7 GB, on a disk that syncs 1.1 GB a second | 8 s, unless they are compressed |
+| 100 million insertions, with three misses of the cache each | about 25 CPU seconds |
+
+So no loop may handle rows by itself, and whatever can be done once must be done by the leader.
+
+## Designs
+
+| | |
+| --- | --- |
+| Chunks as sorted runs under the table, merged in the background | All access is sequential, at perhaps 12 CPU seconds. But a run can't be searched for duplicates cheaply, so it needs a record of every key that the stream has touched, and chunks that are never logged twice. Checkpoints and images would need runs too. Not built. |
+| Chunks written straight to RocksDB's files | About 0.5 µs a row on each of five copies, even for a table that fits in memory. Not built. |
+| A node's voter and replica share a table | It saves two fifths, but ties two loops that may each be far behind the other. Not built. |
+| Binary `COPY` | Keys are the server's text, and so are the stream's values. Every type would be read in two ways that must agree. Not built. |
+| **The loop adds a block with helpers, each in pages of its own** | Nothing changes in what a chunk means. |
+
+## Steps
+
+| | s | CPU s | Machine |
+| --- | --- | --- | --- |
+| Before | 60 | 377 | quiet |
+| LZ4 blocks; threads unpack, and then each picks its places from all blocks; pages grow fourfold to a planned size | 43 | 192 | busy |
+| The leader sorts rows by stretch, so a thread unpacks its own; no counters in neighbouring objects; pages grow in one step | 30 | 149 | busy |
+| Lines are parsed beside the session; big spills on four threads | 18.5, 10.7, 11.3 | 168, 116, 121 | quiet |
+
+The first of those three runs was on memory that the virtual machine had never touched, as were both runs on the busy one. A page fault then costs about 5 s a gigabyte, against 0.05, and most fall inside
+the collector's pauses. That was 60 CPU seconds of the kernel's in each.
+
+Wrong guesses:
+
+- That spilling was the cost. With the memory of that run only the last tenth of the table spills. It was one thread's cache misses, and pages that copied each row seven times as they grew.
+- That a parallel insertion would take 200 ns. The first took 900: each thread read blocks that another core had unpacked, and the threads' counters shared cache lines.
