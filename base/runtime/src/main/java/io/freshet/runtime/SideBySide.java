@@ -1,13 +1,11 @@
 package io.freshet.runtime;
 
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
 /** Lets other threads help a loop with its tables. The loop takes part, so it does nothing else until every turn has ended. */
 public final class SideBySide {
-    
 
     private SideBySide() {}
 

@@ -1,17 +1,17 @@
 package io.freshet.storage;
 
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import java.util.Arrays;
-import io.freshet.runtime.SideBySide;
-import io.freshet.runtime.Pool;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Pool;
+import io.freshet.runtime.SideBySide;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes in memory: the entries that were put, and the keys that were removed from what lies below. None is in both. */
@@ -72,7 +72,8 @@ record Layer(RowMapView rows, RowMapView removed) {
                         .<Consumer<DiskMap.Writer>>mapToObj(
                                 part -> writer -> ceilings[part] = writeTo(writer, part * width, (part + 1) * width))
                         .toList(),
-                tasks -> SideBySide.run(pool, MOST_PARTS, tasks.size(), part -> tasks.get(part).run()));
+                tasks -> SideBySide.run(
+                        pool, MOST_PARTS, tasks.size(), part -> tasks.get(part).run()));
         return Arrays.stream(ceilings).max().orElseThrow();
     }
 

@@ -1,14 +1,14 @@
 package io.freshet.storage;
 
-import io.freshet.runtime.Pool;
-import io.freshet.core.storage.Filler;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.Filler;
 import io.freshet.core.storage.PackedPages;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.runtime.disk.Disk;
 import java.util.List;
 import java.util.Objects;
@@ -253,7 +253,8 @@ public final class SpillingMap implements RowMap {
 
     /** About how much of the heap it takes. */
     public long heapBytes() {
-        long bytes = Math.max(reservedBytes, (lower == null ? Layer.of(rows) : new Layer(rows, lower.removed)).heapBytes());
+        long bytes =
+                Math.max(reservedBytes, (lower == null ? Layer.of(rows) : new Layer(rows, lower.removed)).heapBytes());
         for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
             bytes += layer.heapBytes();
         }
@@ -278,7 +279,7 @@ public final class SpillingMap implements RowMap {
         // What lies in a pack has to be written again.
         List<Layer> layers = present == null && below.spilled != null ? List.of(Layer.of(whole)) : below.frozen;
         Disk disk = env.disk();
- Pool pool = env.pool();
+        Pool pool = env.pool();
         env.<Spilled>offload(
                 () -> {
                     Spilled.Files target = present != null && !shared

@@ -30,7 +30,7 @@ final class Page {
     private static final int MIN_ENTRIES_TO_SPLIT = 32;
 
     private static final int FIRST_PLANNED_SHARE = 8;
-private static final int LONG_LENGTH = 0xFF;
+    private static final int LONG_LENGTH = 0xFF;
 
     final int depth;
     /** The number of images that the map had given out when this page was made. */
@@ -206,7 +206,7 @@ private static final int LONG_LENGTH = 0xFF;
     /** All pages of a map fill at one pace. Each has a small first size of its own, so they don't all take their memory at one instant. */
     private void growAsPlanned(long place, int wanted, int plannedEntries, int plannedBytes) {
         if (records.length == 0) {
-            resize(wanted + (int) (plannedBytes / FIRST_PLANNED_SHARE * (place & 0xFF) >> Byte.SIZE));
+            resize(wanted + (int) ((plannedBytes / FIRST_PLANNED_SHARE * (place & 0xFF)) >> Byte.SIZE));
         } else {
             resize(plannedBytes);
             rehash(Math.max(slots.length, slotsFor(plannedEntries)));

@@ -1,7 +1,5 @@
 package io.freshet.core.storage;
 
-import java.util.List;
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -168,7 +166,6 @@ final class PagedRowMap extends PagedView implements RowMap {
         Arrays.fill(directory, first, first + run, page);
         return page;
     }
-
 
     private final class PageFiller implements Filler {
         @Override

@@ -1,6 +1,5 @@
 package io.freshet.core.storage;
 
-import java.util.List;
 /** A map from encoded keys to encoded rows. The slices that it gives out are valid until it next changes. */
 public interface RowMap extends RowMapView {
     /** An empty map on the heap. It takes about 200 bytes, and some 20 for each entry beyond the entry's own. */

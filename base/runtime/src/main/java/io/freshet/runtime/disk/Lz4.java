@@ -13,7 +13,8 @@ public final class Lz4 {
     public static byte[] compress(Slice plain) {
         Lz4Compressor compressor = new Lz4Compressor();
         byte[] out = new byte[compressor.maxCompressedLength(plain.length())];
-        return Arrays.copyOf(out, compressor.compress(plain.data(), plain.offset(), plain.length(), out, 0, out.length));
+        return Arrays.copyOf(
+                out, compressor.compress(plain.data(), plain.offset(), plain.length(), out, 0, out.length));
     }
 
     public static byte[] decompress(byte[] compressed, int plainBytes) {

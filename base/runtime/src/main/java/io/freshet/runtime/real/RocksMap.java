@@ -1,7 +1,5 @@
 package io.freshet.runtime.real;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
@@ -18,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.EnvOptions;
@@ -108,7 +108,8 @@ final class RocksMap implements DiskMap {
             runner.accept(IntStream.range(0, parts.size())
                     .<Runnable>mapToObj(part -> () -> prepareFile(files.get(part), parts.get(part)))
                     .toList());
-            List<String> written = files.stream().filter(Files::exists).map(Path::toString).toList();
+            List<String> written =
+                    files.stream().filter(Files::exists).map(Path::toString).toList();
             if (!written.isEmpty()) {
                 try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
                     database.rocks.ingestExternalFile(written, moving);
@@ -125,7 +126,8 @@ final class RocksMap implements DiskMap {
     private void prepareFile(Path file, Consumer<Writer> changes) {
         var _ = RocksMaps.attempt("write", file, () -> {
             if (writeFile(file, changes)) {
-                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a loop.
+                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a
+                // loop.
                 Files.copy(file, OutputStream.nullOutputStream());
             } else {
                 Files.deleteIfExists(file);

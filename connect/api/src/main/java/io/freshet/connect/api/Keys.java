@@ -1,10 +1,10 @@
 package io.freshet.connect.api;
 
-import java.nio.ByteBuffer;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
+import java.nio.ByteBuffer;
 
 /**
  * The keys in {@link Edits} are the connector's own bytes. That of a row with no key is a digest of its values. A table that

@@ -1,6 +1,5 @@
 package io.freshet.postgres.copy;
 
-import java.util.concurrent.Executor;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
@@ -34,7 +34,7 @@ public final class ChunkReaders implements AutoCloseable {
     private final PostgresSourceDef.Server server;
     private final Consumer<Observation.Answer> answers;
     private final Executor parsers;
- private final Writers writers = new Writers();
+    private final Writers writers = new Writers();
 
     @SuppressWarnings("ThreadLocalUsage") // Its threads end with it.
     private final ThreadLocal<ChunkSession> own = new ThreadLocal<>();
@@ -44,8 +44,12 @@ public final class ChunkReaders implements AutoCloseable {
     private final Map<Long, ExecutorService> pinned = new ConcurrentHashMap<>();
 
     /** The caller closes the sessions. */
-    public ChunkReaders(Sessions sessions, PostgresSourceDef.Server server, Executor parsers, Consumer<Observation.Answer> answers) {
- this.parsers = parsers;
+    public ChunkReaders(
+            Sessions sessions,
+            PostgresSourceDef.Server server,
+            Executor parsers,
+            Consumer<Observation.Answer> answers) {
+        this.parsers = parsers;
         this.sessions = sessions;
         this.server = server;
         this.answers = answers;

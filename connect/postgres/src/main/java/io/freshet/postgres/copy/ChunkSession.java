@@ -1,10 +1,5 @@
 package io.freshet.postgres.copy;
 
-import io.freshet.postgres.decode.EditEncoder;
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
-import io.freshet.connect.api.ChunkRows;
-import io.freshet.source.log.RowBlock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.connect.api.Chunk;
@@ -13,6 +8,7 @@ import io.freshet.connect.api.Part;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
+import io.freshet.postgres.decode.EditEncoder;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.RowQuery;
 import io.freshet.postgres.server.Layout;
@@ -22,8 +18,9 @@ import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.VisibleEnd;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,13 +72,13 @@ final class ChunkSession implements AutoCloseable {
 
     private final Session session;
     private final Writers writers;
- private final Executor parsers;
+    private final Executor parsers;
     private final VisibleEnd end;
     private boolean pinned;
     private boolean open = true;
 
     ChunkSession(Session session, Writers writers, Executor parsers) throws SQLException {
- this.parsers = parsers;
+        this.parsers = parsers;
         this.session = session;
         this.writers = writers;
         session.execute(SETTINGS);
@@ -160,21 +157,21 @@ final class ChunkSession implements AutoCloseable {
                     ? new RowQuery(session, "ONLY " + found.name(), oid)
                     : RowQuery.of(session, table.published());
             Supplier<EditEncoder> encoders = () -> table.encoderFor(oid, table.columnNames());
- query.read(
+            query.read(
                     table.columnNames(),
                     found.bounds() == null
                             ? condition
                             : found.bounds() + " AND tableoid = " + oid + "::oid AND " + condition,
                     // A pinned snapshot must outlast a chunk that is too big.
- line -> rows.add(line, encoders) || pinned);
+                    line -> rows.add(line, encoders) || pinned);
             if (rows.isTooBig()) {
                 open = pinned;
                 return new Observation.Refused(
                         chunk.request(), Observation.Refused.Cause.TOO_BIG, "its rows are too long");
             }
-            
+
             rows.flush(encoders);
- addresses = found.bytes() / found.pageBytes() * found.addressesPerPage();
+            addresses = found.bytes() / found.pageBytes() * found.addressesPerPage();
         }
         // Only now, since a query finds its names in the catalog as that is once it has its locks.
         return new Observation.Read(chunk.request(), rows.blocks(), end.read(session), addresses);

@@ -1,9 +1,9 @@
 package io.freshet.postgres.decode;
 
-import io.freshet.connect.api.ChunkRows;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.connect.api.ChunkRows;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Keys;
 import io.freshet.core.SqlException;

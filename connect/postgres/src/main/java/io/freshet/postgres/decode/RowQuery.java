@@ -1,22 +1,16 @@
 package io.freshet.postgres.decode;
 
-import java.util.function.Predicate;
-import io.freshet.connect.api.ChunkRows;
-import io.freshet.core.storage.Slice;
-import io.freshet.source.log.RowBlock;
 import io.freshet.core.Check;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 
 /**
@@ -26,7 +20,6 @@ import org.postgresql.copy.CopyOut;
  */
 @SuppressWarnings("InlineFormatString") // Long queries read better with names.
 public record RowQuery(Session session, String from, long oid) {
-    
 
     /**
      * A query can name a table only by its name, and no lock keeps a schema from being renamed. So the query itself checks which

@@ -194,7 +194,8 @@ final class BatchReader {
         };
     }
 
-    private void followTables(List<Outbox.Item> items, long upto, List<Change> changes) throws SQLException, Stall, InterruptedException {
+    private void followTables(List<Outbox.Item> items, long upto, List<Change> changes)
+            throws SQLException, Stall, InterruptedException {
         Map<Long, String> doubts = new HashMap<>();
         Set<Integer> describing = new HashSet<>();
         List<Outbox.Truncation> truncated = new ArrayList<>();
@@ -226,8 +227,8 @@ final class BatchReader {
         }
         // The decoder waits for a look at each stranger that is newer than its description.
         if (strangers || !doubts.isEmpty() || !visited.isEmpty() || !tables.agreesWith(layout)) {
- tables.follow(layout, doubts, handedOver);
- tables.noteAltered(visited);
+            tables.follow(layout, doubts, handedOver);
+            tables.noteAltered(visited);
         }
         Map<Long, String> rewritten = tables.untruncated(truncated, upto);
         if (!rewritten.isEmpty()) {

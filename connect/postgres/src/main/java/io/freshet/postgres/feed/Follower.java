@@ -1,6 +1,5 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.runtime.Pool;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
@@ -18,6 +17,7 @@ import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.runtime.Pool;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -60,7 +60,8 @@ final class Follower implements AutoCloseable {
         this.control = sessions.openForReplication(server, TIMEOUT);
         this.watch = new CatalogWatch(control, source.publication());
         this.pending = new PendingDdl(sessions, server, control);
-        this.chunks = new ChunkReaders(sessions, server, task -> bench.env().pool().execute(Pool.Priority.BULK, task), answers);
+        this.chunks = new ChunkReaders(
+                sessions, server, task -> bench.env().pool().execute(Pool.Priority.BULK, task), answers);
     }
 
     Observation open(@Nullable String snapshotReason) throws SQLException, Stall, InterruptedException {

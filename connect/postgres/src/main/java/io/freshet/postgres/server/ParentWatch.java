@@ -48,11 +48,16 @@ final class ParentWatch {
     /** Watches those of these tables that have had a member. */
     void watch(Set<Long> relations) throws SQLException {
         Map<Long, List<Long>> before = lineages;
-        lineages = session
-                .all(PARENTS.formatted(Session.oids(relations)), row -> Map.entry(row.getLong(1), row.getLong(2)))
-                .stream()
-                .collect(Collectors.groupingBy(
-                        Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        lineages =
+                session
+                        .all(
+                                PARENTS.formatted(Session.oids(relations)),
+                                row -> Map.entry(row.getLong(1), row.getLong(2)))
+                        .stream()
+                        .collect(Collectors.groupingBy(
+                                Map.Entry::getKey,
+                                TreeMap::new,
+                                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         if (lineages.keySet().equals(before.keySet())) {
             return;
         }
@@ -80,7 +85,9 @@ final class ParentWatch {
         allParsedAt = lineages.isEmpty() ? before : session.one("EXECUTE " + ALL, row -> row.getString(1));
         if (!allParsedAt.equals(before)) {
             List<String> times = session.all(
-                    lineages.keySet().stream().map(oid -> "EXECUTE " + nameOf(oid)).collect(Collectors.joining("; ")),
+                    lineages.keySet().stream()
+                            .map(oid -> "EXECUTE " + nameOf(oid))
+                            .collect(Collectors.joining("; ")),
                     row -> row.getString(1));
             int next = 0;
             for (Map.Entry<Long, List<Long>> parent : lineages.entrySet()) {

@@ -1,20 +1,15 @@
 package io.freshet.postgres.server;
 
-import java.util.ArrayList;
-import io.freshet.connect.api.Keys;
-import io.freshet.connect.api.Part;
-import io.freshet.connect.api.Chunk;
-import io.freshet.connect.api.ChunkRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.plan.PostgresSourceDef;
-import io.freshet.postgres.decode.EditEncoder;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.RowQuery;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -26,8 +26,12 @@ public record CommittedEntry(long parentLineage, LogPoint point, LogEntry entry)
                     case LogEntry.SparseCommits commits -> commits.changes().length;
                     case LogEntry.Piece piece -> piece.changes().length;
                     case LogEntry.Fill fill -> fill.changes().length;
-                    case LogEntry.Load load -> load.blocks().stream().mapToInt(block -> block.compressed().length).sum() + load.changes().length;
- default -> 0;
+                    case LogEntry.Load load ->
+                        load.blocks().stream()
+                                        .mapToInt(block -> block.compressed().length)
+                                        .sum()
+                                + load.changes().length;
+                    default -> 0;
                 };
     }
 }

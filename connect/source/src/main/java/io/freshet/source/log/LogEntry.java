@@ -108,7 +108,8 @@ public sealed interface LogEntry {
      * @param changes to be made afterwards
      */
     @Tag(30)
-    record Load(long tableId, List<RowBlock> blocks, long expected, int[] skipped, byte[] changes) implements LogEntry {}
+    record Load(long tableId, List<RowBlock> blocks, long expected, int[] skipped, byte[] changes)
+            implements LogEntry {}
 
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
@@ -124,7 +125,7 @@ public sealed interface LogEntry {
                     Retire _,
                     Purge _,
                     Fill _,
- Load _,
+                    Load _,
                     Forget _,
                     Index _,
                     SparseCommits _,
@@ -151,7 +152,7 @@ public sealed interface LogEntry {
                     Retire _,
                     Purge _,
                     Fill _,
- Load _,
+                    Load _,
                     Forget _,
                     Index _,
                     EmptyCommit _,

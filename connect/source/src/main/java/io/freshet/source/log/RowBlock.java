@@ -1,14 +1,12 @@
 package io.freshet.source.log;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Filler;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.disk.Lz4;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Rows of a copy, whose keys all have places in one {@linkplain Filler#stretchOf stretch}. So the work of sorting them out is done
@@ -18,7 +16,6 @@ import java.util.stream.Stream;
  * @param compressed each key and each row as a value of bytes
  */
 public record RowBlock(int stretch, int rows, int widest, int plainBytes, byte[] compressed) {
-    
 
     public static int plainBytesOf(List<RowBlock> blocks) {
         return blocks.stream().mapToInt(RowBlock::plainBytes).sum();
@@ -51,8 +48,8 @@ public record RowBlock(int stretch, int rows, int widest, int plainBytes, byte[]
         public List<RowBlock> finish() {
             return IntStream.range(0, Filler.STRETCHES)
                     .filter(i -> rows[i] > 0)
-                    .mapToObj(i ->
-                            new RowBlock(i, rows[i], widest[i], entries[i].length(), Lz4.compress(Slice.of(entries[i]))))
+                    .mapToObj(i -> new RowBlock(
+                            i, rows[i], widest[i], entries[i].length(), Lz4.compress(Slice.of(entries[i]))))
                     .toList();
         }
     }

@@ -1,14 +1,14 @@
 package io.freshet.source.replica;
 
-import io.freshet.source.state.BulkLoad;
-import io.freshet.source.log.LogEntry;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.Selection;
 import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.BulkLoad;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;

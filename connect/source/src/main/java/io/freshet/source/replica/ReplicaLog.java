@@ -104,7 +104,7 @@ final class ReplicaLog {
     void append(CommittedEntry entry, long wallMicros) {
         Stored stored = new Stored(VERSION, wallMicros, entry);
         remember(stored);
-        
+
         segments.append(entry.point().sequence(), RECORDS.encode(stored), !(entry.entry() instanceof LogEntry.Load));
     }
 

@@ -26,7 +26,7 @@ public final class BulkLoad {
     private final Pool pool;
     private final Storage storage;
 
-    /** @param number counts through all the blocks */
+    /** Its number counts through all the blocks. */
     public record Row(int number, Slice key, Slice value) {}
 
     /** @param touched see {@link Filler#prefetch} */
@@ -59,9 +59,10 @@ public final class BulkLoad {
 
     private List<Row> add(Table table, List<RowBlock> blocks, long expected, Predicate<Row> withheld, boolean allNew) {
         int[] firsts = new int[blocks.size() + 1];
-        Arrays.setAll(firsts, i -> i == 0 ? 0 : firsts[i - 1] + blocks.get(i - 1).rows());
+        Arrays.setAll(
+                firsts, i -> i == 0 ? 0 : firsts[i - 1] + blocks.get(i - 1).rows());
         List<Row> refused = new ArrayList<>();
-        if (table.takesFiller() &&  !blocks.isEmpty()) {
+        if (table.takesFiller() && !blocks.isEmpty()) {
             fill(table, blocks, firsts, expected, withheld, allNew).forEach(outcome -> refused.addAll(outcome.refused));
             refused.sort(Comparator.comparingInt(Row::number));
         } else {

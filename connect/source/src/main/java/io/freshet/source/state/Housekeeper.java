@@ -1,8 +1,8 @@
 package io.freshet.source.state;
 
-import io.freshet.source.log.RowBlock;
 import io.freshet.runtime.Env;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.RowBlock;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -44,7 +44,7 @@ public final class Housekeeper {
                 pieces = 0;
             }
             case LogEntry.Index _ -> wake();
- case LogEntry.Load load -> storage.noteWritten(RowBlock.plainBytesOf(load.blocks()));
+            case LogEntry.Load load -> storage.noteWritten(RowBlock.plainBytesOf(load.blocks()));
             default -> {}
         }
     }

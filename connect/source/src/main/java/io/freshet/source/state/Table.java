@@ -1,7 +1,7 @@
 package io.freshet.source.state;
 
-import io.freshet.core.storage.Filler;
 import io.freshet.core.Check;
+import io.freshet.core.storage.Filler;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;

@@ -41,7 +41,12 @@ class BulkLoadTest {
 
     /** The voter and the replica spill at other times, and rows come twice, are deleted in between, and are withheld. */
     @ParameterizedTest
-    @CsvSource({"1000000000, 1000000000, 0", "1000000000, 2000000, 300000", "3000000, 1000000000, 50000", "1000000, 2000000, 90000000"})
+    @CsvSource({
+        "1000000000, 1000000000, 0",
+        "1000000000, 2000000, 300000",
+        "3000000, 1000000000, 50000",
+        "1000000, 2000000, 90000000"
+    })
     void aVoterAndAReplicaAgreeWithAModel(long voterBytes, long replicaBytes, long expected) {
         Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 1, 1));
         Node voter = new Node(new Storage(sim.tool("voter"), () -> voterBytes));
@@ -88,9 +93,11 @@ class BulkLoadTest {
             assertThat(node.table().rowCount()).isEqualTo(model.size());
             assertThat(node.table().byteSize())
                     .isEqualTo(model.entrySet().stream()
-                            .mapToLong(row -> row.getKey().length() + row.getValue().length())
+                            .mapToLong(row ->
+                                    row.getKey().length() + row.getValue().length())
                             .sum());
-            assertThat(model).allSatisfy((key, row) -> assertThat(node.table().get(key)).isEqualTo(row));
+            assertThat(model)
+                    .allSatisfy((key, row) -> assertThat(node.table().get(key)).isEqualTo(row));
         }
         images.forEach(BulkLoadTest::assertHolds);
         assertThat(voter.table().base().onDisk() != null).isEqualTo(voterBytes < 10_000_000);
@@ -100,9 +107,14 @@ class BulkLoadTest {
     private static void assertHolds(TableView table, Map<Slice, Slice> model) {
         Map<Slice, Slice> found = new HashMap<>();
         for (long place = 0; place < RowMapView.END; ) {
-            place = table.scanPage(place, RowMapView.END, (key, row) -> assertThat(found.put(key.copy(), row.copy())).isNull());
+            place = table.scanPage(
+                    place,
+                    RowMapView.END,
+                    (key, row) -> assertThat(found.put(key.copy(), row.copy())).isNull());
         }
-        assertThat(found.equals(model)).as("%d rows are those of %d", found.size(), model.size()).isTrue();
+        assertThat(found.equals(model))
+                .as("%d rows are those of %d", found.size(), model.size())
+                .isTrue();
     }
 
     private static boolean isWithheld(Slice key) {

@@ -91,7 +91,9 @@ class PostgresMembersTest {
                             "CREATE TABLE visitor " + member.formatted("t", 1) + "; INSERT INTO visitor VALUES (1)",
                             "DROP TABLE visitor"))) {
                 for (int turn = 1; turn <= 10; turn++) {
-                    source.write("SELECT pg_sleep(0.2)", turn % 2 == 1 ? "INSERT INTO calm_first VALUES (0)" : "DELETE FROM calm");
+                    source.write(
+                            "SELECT pg_sleep(0.2)",
+                            turn % 2 == 1 ? "INSERT INTO calm_first VALUES (0)" : "DELETE FROM calm");
                     assertThat(run(
                                     "SET statement_timeout = '20s'",
                                     "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'",
@@ -100,7 +102,8 @@ class PostgresMembersTest {
                 }
             } catch (IllegalStateException e) {
                 throw new AssertionError(
-                        run("SELECT name, waiting_for FROM freshet.views") + ", with the standby's bytes to replay and to send "
+                        run("SELECT name, waiting_for FROM freshet.views")
+                                + ", with the standby's bytes to replay and to send "
                                 + source.query(
                                         source.servers.standby(),
                                         "SELECT pg_last_wal_receive_lsn() - pg_last_wal_replay_lsn(), max(pg_last_wal_replay_lsn() - sent_lsn) FROM pg_stat_replication"),

@@ -1,10 +1,10 @@
 package io.freshet.connect.capture.follow;
 
-import java.util.List;
-import io.freshet.source.log.RowBlock;
-import io.freshet.core.Check;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
+import io.freshet.core.Check;
+import io.freshet.source.log.RowBlock;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A chunk, from when it is asked for until the log has it. */

@@ -1,6 +1,5 @@
 package io.freshet.connect.capture.follow;
 
-import io.freshet.source.log.RowBlock;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Cut;
@@ -13,6 +12,7 @@ import io.freshet.core.Check;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.log.Changes;
+import io.freshet.source.log.RowBlock;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -372,7 +372,9 @@ final class Copier {
                 return;
             }
             attempt.append(new Command.Chunk(
-                    job.copy.id(), request.chunk.after(), request.nextBlocks(isSnapshot() ? COMMAND_BYTES : BYTES_IN_FLIGHT / LEEWAY)));
+                    job.copy.id(),
+                    request.chunk.after(),
+                    request.nextBlocks(isSnapshot() ? COMMAND_BYTES : BYTES_IN_FLIGHT / LEEWAY)));
         }
         if (request.chunk.rows() instanceof Chunk.Range(long segment, long from, long to)) {
             Command.Copied copied = new Command.Copied(job.copy.id(), segment, from, to, read.end(), read.rows());

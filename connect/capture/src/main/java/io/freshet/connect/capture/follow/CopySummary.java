@@ -1,8 +1,6 @@
 package io.freshet.connect.capture.follow;
 
 import io.freshet.connect.capture.log.CopyExtent;
-import io.freshet.connect.capture.log.PartCopy;
-import io.freshet.connect.capture.log.Spans;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,8 +16,8 @@ record CopySummary(long rows, int percent, List<String> troubles) {
         Set<String> troubles = new LinkedHashSet<>();
         for (CopyJob job : jobs) {
             if (job.trouble != null) {
-                troubles.add("table " + names.apply(job.copy.tableId()) + " could not be copied, and will be tried again: "
-                        + job.trouble);
+                troubles.add("table " + names.apply(job.copy.tableId())
+                        + " could not be copied, and will be tried again: " + job.trouble);
             }
         }
         return new CopySummary(extent.rows(), (int) (100 * extent.share()), List.copyOf(troubles));

@@ -40,7 +40,9 @@ final class Restlessness {
                         last.firstNanos(),
                         now,
                         last.length() + 1,
-                        position, last.moments(), last.length() + 1 >= LEAST_ALTERATIONS && now - last.firstNanos() >= LONGEST_STREAK.toNanos());
+                        position,
+                        last.moments(),
+                        last.length() + 1 >= LEAST_ALTERATIONS && now - last.firstNanos() >= LONGEST_STREAK.toNanos());
         streaks.put(tableId, streak);
         return streak.restless();
     }

@@ -1,12 +1,12 @@
 package io.freshet.connect.capture.follow;
 
-import io.freshet.source.log.RowBlock;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.capture.log.Command;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.core.Check;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
+import io.freshet.source.log.RowBlock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -88,7 +88,7 @@ final class Try {
         follow(command);
         byte[] encoded = Command.CODEC.encode(command);
         int weight = weightOf(command, encoded);
-appended++;
+        appended++;
         bytesInFlight += weight;
         log.append(encoded);
         log.whenApplied(() -> {

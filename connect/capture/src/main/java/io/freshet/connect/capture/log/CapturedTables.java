@@ -1,6 +1,5 @@
 package io.freshet.connect.capture.log;
 
-import io.freshet.source.state.BulkLoad;
 import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Standing;
@@ -16,6 +15,7 @@ import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.BulkLoad;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.DatabaseLoader;
@@ -79,7 +79,7 @@ final class CapturedTables {
     private static final LogPoint START = new LogPoint(0, 0, 0);
 
     private final Pool pool;
- private final BulkLoad bulkLoad;
+    private final BulkLoad bulkLoad;
     private final EntryWindow window;
     private final Housekeeper housekeeper;
     private final PartCopies copies = new PartCopies();
@@ -96,7 +96,7 @@ final class CapturedTables {
 
     CapturedTables(Env env, Storage storage) {
         this.pool = env.pool();
- this.bulkLoad = new BulkLoad(pool, storage);
+        this.bulkLoad = new BulkLoad(pool, storage);
         this.window = EntryWindow.ofVoter(env);
         this.housekeeper = new Housekeeper(env, storage, () -> database);
     }

@@ -1,11 +1,11 @@
 package io.freshet.connect.capture.log;
 
-import io.freshet.source.log.RowBlock;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Mark;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.RowBlock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

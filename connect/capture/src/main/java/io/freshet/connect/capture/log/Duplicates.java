@@ -2,7 +2,6 @@ package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.Keys;
 import io.freshet.core.storage.Slice;
-import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 
 /**
@@ -10,7 +9,6 @@ import java.util.function.Predicate;
  * under that digest and the numbers from 0 up, with no gap.
  */
 final class Duplicates {
-    
 
     private Duplicates() {}
 

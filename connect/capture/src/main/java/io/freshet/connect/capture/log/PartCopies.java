@@ -69,6 +69,7 @@ final class PartCopies {
 
     /** About how many more rows a copy's target will get, from all its parts. */
     long rowsToComeFor(PartCopy copy) {
-        return CopyExtent.of(copy.beside() ? List.of(copy) : ofTable(copy.tableId())).rowsToCome();
+        return CopyExtent.of(copy.beside() ? List.of(copy) : ofTable(copy.tableId()))
+                .rowsToCome();
     }
 }

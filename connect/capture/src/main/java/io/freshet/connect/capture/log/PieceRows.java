@@ -1,14 +1,14 @@
 package io.freshet.connect.capture.log;
 
-import java.util.Arrays;
-import io.freshet.runtime.SideBySide;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Pool;
+import io.freshet.runtime.SideBySide;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PieceRows implements Rows {
     private static final int KEYS_PER_TURN = 64;
     private static final int MOST_HELPERS = 4;
- private static final int TURNS_PER_HELPER = 4;
+    private static final int TURNS_PER_HELPER = 4;
 
     private record Address(long tableId, Slice key) {}
 
@@ -71,7 +71,8 @@ final class PieceRows implements Rows {
                 pool,
                 anyOnDisk ? Math.min(MOST_HELPERS, turns / TURNS_PER_HELPER) : 0,
                 turns,
-                turn -> find(wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))));
+                turn -> find(
+                        wanted.subList(turn * KEYS_PER_TURN, Math.min(wanted.size(), (turn + 1) * KEYS_PER_TURN))));
     }
 
     /** A big transaction mostly stays with one table for long. */

@@ -1,8 +1,5 @@
 package io.freshet.connect.capture.log;
 
-import io.freshet.storage.Storage;
-import io.freshet.source.state.BulkLoad;
-
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Keys;
 import io.freshet.core.Check;
@@ -13,6 +10,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.Pool;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.BulkLoad;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
@@ -23,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * that the server changed a table without saying so. Then nothing of its transaction takes effect.
  */
 final class Resolver {
-
-    
 
     private final Database database;
     private final PartCopies copies;
@@ -151,9 +146,13 @@ final class Resolver {
         start();
         PartCopy copy = copies.withId(chunk.copy());
         long expected = copies.rowsToComeFor(copy);
-Table gone = database.find(copy.gone());
+        Table gone = database.find(copy.gone());
         Table partial = database.find(copy.partial());
-        List<BulkLoad.Row> left = load.addNew(database.table(copy.target()), chunk.blocks(), expected, row -> has(gone, row.key()) || has(partial, row.key()));
+        List<BulkLoad.Row> left = load.addNew(
+                database.table(copy.target()),
+                chunk.blocks(),
+                expected,
+                row -> has(gone, row.key()) || has(partial, row.key()));
         chunk.blocks().forEach(block -> widen(copy.tableId(), block.widest()));
         Confluence confluence = new Confluence(copy, stored());
         for (BulkLoad.Row row : left) {
@@ -163,7 +162,12 @@ Table gone = database.find(copy.gone());
                     chunk.after(),
                     (sent, read) -> measured(copy.tableId(), complete(copy.tableId(), sent, read)));
         }
-        return new LogEntry.Load(copy.target(), chunk.blocks(), expected, left.stream().mapToInt(BulkLoad.Row::number).toArray(), changes.toBytes());
+        return new LogEntry.Load(
+                copy.target(),
+                chunk.blocks(),
+                expected,
+                left.stream().mapToInt(BulkLoad.Row::number).toArray(),
+                changes.toBytes());
     }
 
     private static boolean has(@Nullable Table table, Slice key) {

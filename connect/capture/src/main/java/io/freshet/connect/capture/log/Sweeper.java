@@ -1,10 +1,10 @@
 package io.freshet.connect.capture.log;
 
-import io.freshet.runtime.SideBySide;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Pool;
+import io.freshet.runtime.SideBySide;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;

@@ -92,7 +92,7 @@ final class ModelCluster {
     boolean isFlaky;
     boolean isCalm;
     boolean isDecodingStalled;
- Duration decodingLag = Duration.ZERO;
+    Duration decodingLag = Duration.ZERO;
     int chunkMillis = 5;
     int snapshots;
     int standbyLagMillis = 2;

@@ -1,12 +1,10 @@
 package io.freshet.e2e.simulation.capture;
 
-import java.util.TreeMap;
-import io.freshet.connect.api.ChunkRows;
-import io.freshet.source.log.RowBlock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Chunk;
+import io.freshet.connect.api.ChunkRows;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Cut;
 import io.freshet.connect.api.Edits;
@@ -21,6 +19,7 @@ import io.freshet.connect.api.Timeline;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.Catalog;
+import io.freshet.source.log.RowBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -51,7 +51,7 @@ final class ModelConnection implements Connection {
     private final Map<Long, ModelCluster.Snapshot> pins = new HashMap<>();
     private final Set<Long> unpinned = new HashSet<>();
     private final TreeMap<Long, Long> decodableAt = new TreeMap<>();
- private ModelDescription tables;
+    private ModelDescription tables;
     private long position;
     private boolean closed;
 
@@ -185,8 +185,8 @@ final class ModelConnection implements Connection {
                         ? row
                         : new ModelTable.Row(row.key(), row.doc(), row.value());
                 ChunkRows one = new ChunkRows(chunk.part(), 0);
- one.add(keyOf(table, id, read), rowOf(read, false));
- blocks.addAll(one.finish());
+                one.add(keyOf(table, id, read), rowOf(read, false));
+                blocks.addAll(one.finish());
             }
             return new Observation.Read(
                     chunk.request(),
