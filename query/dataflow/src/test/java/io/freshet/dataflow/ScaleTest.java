@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +84,48 @@ class ScaleTest {
         ranges.completeStep(contents);
         assertThat(contents.lines(view)).containsExactly("864");
         assertThat(chunks).isLessThan(FEW_CHUNKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM s.big x WHERE NOT EXISTS (SELECT FROM s.big y WHERE y.k = x.k AND y.v > x.v)",
+                "SELECT DISTINCT k, first_value(id) OVER (PARTITION BY k ORDER BY v DESC) FROM s.big",
+                "SELECT k, length((array_agg(repeat('x', 200) ORDER BY v DESC))[1]) FROM s.big GROUP BY k",
+                "SELECT big.id, small.v FROM s.big JOIN s.small ON small.id = big.k ORDER BY big.v DESC LIMIT 1",
+                "SELECT count(*) FROM s.big x, LATERAL (SELECT id FROM s.big y WHERE y.v < x.v ORDER BY y.v DESC LIMIT 1) z",
+                "SELECT count(*) FROM s.big x JOIN s.big y ON int4range(y.v, y.v + 2) @> x.v"
+            })
+    void aLaterRowAndItsChangedParentTakeLittleWork(String query) {
+        ViewDef view = schema.view("v", query);
+        Ranges ranges = start(view, 2, 256 << 20);
+        ranges.feed(small, row(1, 1, 1, 5).build());
+        ranges.feed(big, rows(ROWS, _ -> 1));
+        ranges.completeStep(contents);
+        chunks = 0;
+
+        ranges.feed(big, row(1, ROWS, 1, ROWS).build());
+        ranges.feed(small, row(-1, 1, 1, 5).addAll(row(1, 1, 1, 6).build()).build());
+        ranges.completeStep(contents);
+
+        assertThat(chunks).isLessThan(FEW_CHUNKS);
+        assertThat(contents.lines(view)).singleElement().isNotEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED.code());
+    }
+
+    @Test
+    void aFilteredParentIsJoinedFirstHoweverTheJoinsAreWritten() {
+        String query = "SELECT f.id, a.v AS a, b.v AS b FROM s.big f, # WHERE a.id = f.k AND b.id = f.k AND c.id = f.v AND c.k = 7";
+        List<Long> states = Stream.of("s.small c, s.small a, s.small b", "s.small a, s.small b, s.small c")
+                .map(parents -> {
+                    Ranges ranges = start(schema.view("v" + schema.views().size(), query.replace("#", parents)), 1, Long.MAX_VALUE);
+                    ranges.feed(small, row(1, 1, 7, 5).build());
+                    ranges.feed(big, rows(ROWS, _ -> 1));
+                    ranges.completeStep(contents);
+                    return ranges.stateBytes();
+                })
+                .toList();
+
+        assertThat(states.getLast()).isLessThan(states.getFirst() * 11 / 10);
     }
 
     @Test

@@ -48,7 +48,7 @@ final class Calls {
             case AVG -> average();
             case MIN, MAX -> resultOf.apply(Measure.of(call.kind(), filtered(value()), false, call.type()));
             case STRING_AGG -> list(value(), call.arguments().getLast());
-            case ARRAY_AGG -> list(Exprs.TRUE, value());
+            case ARRAY_AGG, ARRAY_OF_FIRST -> list(Exprs.TRUE, value());
             case MODE -> ordered(0, call.type());
             case PERCENTILE_DISC, PERCENTILE_CONT ->
                 percentiles(Evaluator.fold(call.arguments().getLast()));

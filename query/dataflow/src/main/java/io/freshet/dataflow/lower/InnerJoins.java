@@ -1,5 +1,7 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.dataflow.lower.JoinOrder.Relation;
+
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.expr.Expr;
@@ -13,24 +15,17 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
- * Lowers one run of filters and inner joins. Relations are joined in the order written, except that one with a key in
+ * Lowers one run of filters and inner joins. Relations are joined in the {@link JoinOrder}, except that one with a key in
  * common with those already joined goes before one without, so no cross product is made that could be avoided.
  */
 final class InnerJoins {
     private static final int NOT_JOINED = -1;
 
-    /** A relation of the run, whose columns are numbered from {@code first} among those of all its relations. */
-    private record Relation(Node node, int first) {
-        boolean has(int column) {
-            return column >= first && column < first + node.width();
-        }
-    }
-
     private final Graph graph;
     private final Filters filters;
     private final Joins joins;
     private final Function<Plan, Node> lowering;
-    private final List<Relation> waiting = new ArrayList<>();
+    private List<Relation> waiting = new ArrayList<>();
     private final List<Expr> conjuncts = new ArrayList<>();
     private int width;
     /** Where each column is in the join so far. */
@@ -45,9 +40,10 @@ final class InnerJoins {
 
     Node lower(Plan plan) {
         List<Expr> outputs = flatten(plan);
+        waiting = new ArrayList<>(JoinOrder.of(waiting, conjuncts));
         places = new int[width];
         Arrays.fill(places, NOT_JOINED);
-        Node joined = waiting.getFirst().node;
+        Node joined = waiting.getFirst().node();
         admit(waiting.getFirst(), 0);
         while (!waiting.isEmpty()) {
             joined = join(joined, next());
@@ -115,16 +111,16 @@ final class InnerJoins {
     private Node join(Node joined, Relation relation) {
         List<Equality> keys = new ArrayList<>();
         conjuncts.removeIf(conjunct -> Equality.of(conjunct, this::isJoined, relation::has)
-                .map(key -> keys.add(key.map(this::relocate, right -> Exprs.shiftColumns(right, -relation.first))))
+                .map(key -> keys.add(key.map(this::relocate, right -> Exprs.shiftColumns(right, -relation.first()))))
                 .isPresent());
         admit(relation, joined.width());
-        return joins.equijoin(JoinKind.INNER, joined, relation.node, keys);
+        return joins.equijoin(JoinKind.INNER, joined, relation.node(), keys);
     }
 
     private void admit(Relation relation, int first) {
         waiting.remove(relation);
-        for (int i = 0; i < relation.node.width(); i++) {
-            places[relation.first + i] = first + i;
+        for (int i = 0; i < relation.node().width(); i++) {
+            places[relation.first() + i] = first + i;
         }
     }
 

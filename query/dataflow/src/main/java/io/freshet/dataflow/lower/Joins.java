@@ -102,6 +102,10 @@ final class Joins {
             return equijoin(kind, left, candidates, parts.keys);
         }
         if (!kind.keepsRight() && risky.isEmpty() && parts.others.size() == 1) {
+            Node passing = Witnesses.byThreshold(graph, kind, left, candidates, parts.keys, parts.others.getFirst());
+            if (passing != null) {
+                return passing;
+            }
             candidates = Witnesses.of(graph, candidates, left.width(), parts.keys, parts.others.getFirst());
         }
         Node pairs = pairs(left, candidates, parts, risky);

@@ -75,7 +75,8 @@ final class Thresholds {
                 && ((isOfRow.test(left) && isBound.test(right)) || (isBound.test(left) && isOfRow.test(right)));
     }
 
-    private Expr verdict(Expr value, Comparison operator, Expr bound) {
+    /** The column that says how a value of the rows compares with a bound. */
+    Expr verdict(Expr value, Comparison operator, Expr bound) {
         Graph.Extended extended = graph.extend(rows, List.of(value));
         Expr ownBound = overSingle.apply(bound);
         List<Expr> boundKeys =

@@ -1,5 +1,9 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.core.SqlState;
+
 import io.freshet.dataflow.graph.Band;
 import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
@@ -55,8 +59,53 @@ final class Bands {
         return keyed || limits.isEmpty() ? joined : banded(graph, joined, join, List.of(limits.getFirst()));
     }
 
-    /** An inequality between the sides, read both ways. Each expression is over its own side's columns. */
+    /** Each expression is over its own side's columns. */
     private static Stream<Limit> limits(Expr condition, int leftWidth) {
+        return switch (condition) {
+            case Expr.Call call when call.name().equals("@>") -> within(call.arguments().getFirst(), call.arguments().getLast(), leftWidth);
+            case Expr.Call call when call.name().equals("<@") -> within(call.arguments().getLast(), call.arguments().getFirst(), leftWidth);
+            case Expr.Or or when or.children().size() == 2 ->
+                Stream.concat(
+                        unlessNull(or.children().getFirst(), or.children().getLast(), leftWidth),
+                        unlessNull(or.children().getLast(), or.children().getFirst(), leftWidth));
+            default -> ofInequality(condition, leftWidth);
+        };
+    }
+
+    /** {@code bound IS NULL OR point < bound}. */
+    private static Stream<Limit> unlessNull(Expr test, Expr inequality, int leftWidth) {
+        if (!(test instanceof Expr.IsNull(Expr bound))) {
+            return Stream.empty();
+        }
+        int boundSide = Exprs.readsOnly(bound, column -> column < leftWidth) ? 0 : 1;
+        return ofInequality(inequality, leftWidth)
+                .filter(limit -> limit.pointSide != boundSide && Exprs.shiftColumns(limit.value, boundSide * leftWidth).equals(bound))
+                .map(limit -> new Limit(limit.pointSide, limit.point, openIfNull(limit.value), limit.isLow));
+    }
+
+    /** An element of a range. An empty range has NULL for bounds, and so meets nothing. */
+    private static Stream<Limit> within(Expr range, Expr element, int leftWidth) {
+        if (range.type().kind().boundKind() != element.type().kind()) {
+            return Stream.empty();
+        }
+        Expr hasAny = new Expr.Not(new Expr.Call("isempty", List.of(range), SqlType.BOOLEAN));
+        int rangeSide = Exprs.readsOnly(range, column -> column < leftWidth) ? 0 : 1;
+        return Stream.of("lower", "upper").flatMap(end -> {
+            SqlType type = SqlType.of(element.type().kind());
+            Expr bound = new Expr.Case(
+                    List.of(new Expr.When(hasAny, openIfNull(new Expr.Call(end, List.of(range), type)))), Exprs.nullOf(type), type);
+            Comparison operator = end.equals("lower") ? Comparison.GREATER_OR_EQUAL : Comparison.LESS_OR_EQUAL;
+            return ofInequality(new Expr.Compare(operator, element, bound), leftWidth).filter(limit -> limit.pointSide != rangeSide);
+        });
+    }
+
+    /** A band takes an ERROR for no bound, and nothing else reads this one. */
+    private static Expr openIfNull(Expr bound) {
+        return new Expr.Coalesce(List.of(bound, Resolver.raise(SqlState.INTERNAL_ERROR, "no bound", bound.type())), bound.type());
+    }
+
+    /** An inequality between the sides, read both ways. */
+    private static Stream<Limit> ofInequality(Expr condition, int leftWidth) {
         if (!(condition instanceof Expr.Compare(Comparison written, Expr first, Expr second))
                 || !written.isInequality()) {
             return Stream.empty();

@@ -42,10 +42,13 @@ public enum AggregateKind {
     PERCENTILE_DISC,
     /** As {@link #PERCENTILE_DISC}, but between two values it interpolates. */
     @Tag(15)
-    PERCENTILE_CONT;
+    PERCENTILE_CONT,
+    /** {@link #ARRAY_AGG} cut to one element. Only the dataflow compiler makes it. */
+    @Tag(16)
+    ARRAY_OF_FIRST;
 
-    /** Whether its result holds every value. */
+    /** Whether it lists its values in order. */
     public boolean isList() {
-        return this == STRING_AGG || this == ARRAY_AGG;
+        return this == STRING_AGG || this == ARRAY_AGG || this == ARRAY_OF_FIRST;
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cheap way to unnest: lifts the conditions that mention outer columns to the top of the subquery. An aggregate or a
- * top-k lets through only equalities, whose inner sides it then groups by. It gives up on any other correlation.
+ * top-k lets through only equalities, whose inner sides it then groups by. It gives up on any other correlation but {@link AsOf}.
  */
 final class Lifter {
     private final BitSet outer;
@@ -51,7 +51,7 @@ final class Lifter {
                 lift(input)
                         .map(lifted ->
                                 new Unnested(lifted.rel().expand(arrays, rel.addedColumns()), lifted.conditions()));
-            case Step.TopK top -> grouped(rel, top.input());
+            case Step.TopK top -> grouped(rel, top.input()).or(() -> lift(top.input()).flatMap(rows -> nearest(top, rows)));
             case Step.Window window -> grouped(rel, window.input());
             default -> Optional.empty();
         };
@@ -107,6 +107,20 @@ final class Lifter {
         return lift(input)
                 .flatMap(lifted -> keyed(lifted, input.columns()))
                 .map(keyed -> new Unnested(Partitioning.within(keyed.keys, rel, keyed.rel), keyed.conditions));
+    }
+
+    private Optional<Unnested> nearest(Step.TopK top, Unnested rows) {
+        for (Expr condition : rows.conditions()) {
+            Optional<AsOf> bound = AsOf.of(top, rows.rel(), condition);
+            if (bound.isPresent()) {
+                List<Expr> others = rows.conditions().stream().filter(other -> !other.equals(condition)).toList();
+                return keyed(new Unnested(rows.rel(), others), top.input().columns()).map(keyed -> {
+                    Unnested spans = bound.get().spans(top, keyed.rel, Lists.concat(keyed.keys, top.partition()), ids);
+                    return new Unnested(spans.rel(), Lists.concat(keyed.conditions, spans.conditions()));
+                });
+            }
+        }
+        return Optional.empty();
     }
 
     private Optional<Keyed> keyed(Unnested input, List<Column> columns) {

@@ -117,7 +117,7 @@ public final class Groups {
             case MIN, MAX ->
                 types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
-            case STRING_AGG, ARRAY_AGG -> Method.LIST;
+            case STRING_AGG, ARRAY_AGG, ARRAY_OF_FIRST -> Method.LIST;
             case PERCENTILE_DISC, PERCENTILE_CONT -> Method.PERCENTILES;
             case MODE -> Method.MODE;
         };

@@ -68,14 +68,15 @@ final class Listing implements Accumulator {
     public void appendResult(int group, Fold fold, RowBuilder out) {
         RowBuilder list = new RowBuilder();
         long items = 0;
+        long most = fold.kind() == AggregateKind.ARRAY_OF_FIRST ? 1 : Long.MAX_VALUE;
         previous.clear();
         int id = table.id(group);
         boolean more = TreeKeys.seekFirst(cursor, id, key);
-        for (; more && list.length() <= MAX_BYTES; more = cursor.next() && cursor.prefix() == id) {
+        for (; more && items < most && list.length() <= MAX_BYTES; more = cursor.next() && cursor.prefix() == id) {
             cursor.copyKey(key);
             item.wrap(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
             long copies = !fold.distinct() ? Math.min(cursor.count(), MAX_BYTES + 1L) : isRepeat() ? 0 : 1;
-            for (long copy = 0; copy < copies && list.length() <= MAX_BYTES; copy++) {
+            for (long copy = 0; copy < copies && items < most && list.length() <= MAX_BYTES; copy++) {
                 appendItem(fold, items++ == 0, list);
             }
         }
@@ -90,7 +91,7 @@ final class Listing implements Accumulator {
 
     /** An array is its elements as a row. */
     private void appendItem(Fold fold, boolean first, RowBuilder list) {
-        if (fold.kind() == AggregateKind.ARRAY_AGG) {
+        if (fold.kind() != AggregateKind.STRING_AGG) {
             list.addEncoded(item.data(), item.start(1), item.end(1) - item.start(1));
             return;
         }

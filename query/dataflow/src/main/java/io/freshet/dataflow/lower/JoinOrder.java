@@ -1,0 +1,219 @@
+package io.freshet.dataflow.lower;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.function.Builtins;
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.AggregateCall;
+import io.freshet.plan.WindowCall;
+import io.freshet.plan.WindowCall.Edge;
+import io.freshet.plan.WindowCall.Frame;
+import io.freshet.plan.JoinKind;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.graph.Graph;
+import io.freshet.dataflow.graph.JoinKey;
+import io.freshet.dataflow.graph.Condition;
+import io.freshet.dataflow.graph.Audience;
+import io.freshet.core.SqlState;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.BitSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the order of inner joins that makes the fewest rows on the way, judged by keys and filters alone. Using no statistic
+ * and no constant, it is the same in every build of a view, and for views that differ only in constants.
+ */
+final class JoinOrder {
+    /** A relation, whose columns are numbered from {@code first} among those of all. */
+    record Relation(Node node, int first) {
+        boolean has(int column) {
+            return column >= first && column < first + node.width();
+        }
+    }
+
+    private static final int MOST_RELATIONS = 24;
+
+    /** These are guesses, so an order must seem this much cheaper to replace the written one. */
+    private static final double MARGIN = 1.25;
+
+    private static final double MOST_ROWS = 1e9;
+
+    /** How many rows are taken to refer to each row by its key. */
+    private static final double CHILDREN = 10;
+
+    /** How many rows are taken to share a value that is a key on neither side. */
+    private static final double NAMESAKES = 100;
+
+    private static final double EQUALITY_SHARE = 0.1;
+    private static final double OTHER_SHARE = 0.5;
+
+    private final List<Relation> relations;
+    private final int count;
+    private final boolean[][] linked;
+
+    /** Whether a row of the first finds at most one of the second. */
+    private final boolean[][] refers;
+
+    private final double[] sizes;
+    private final double[] passing;
+
+    private JoinOrder(List<Relation> relations, List<Expr> conjuncts) {
+        this.relations = relations;
+        this.count = relations.size();
+        this.linked = new boolean[count][count];
+        this.refers = new boolean[count][count];
+        this.sizes = new double[count];
+        this.passing = new double[count];
+        for (int from = 0; from < count; from++) {
+            for (int to = 0; to < count; to++) {
+                link(from, to, conjuncts);
+            }
+        }
+        guessSizes();
+        Arrays.setAll(passing, each -> passing(relations.get(each), sizes[each], conjuncts));
+    }
+
+    /** The relations in a better order, or as they are. A condition between relations that may fail keeps them as they are. */
+    static List<Relation> of(List<Relation> written, List<Expr> conjuncts) {
+        if (written.size() < 3
+                || written.size() > MOST_RELATIONS
+                || conjuncts.stream().anyMatch(conjunct -> mayFailAcross(written, conjunct))) {
+            return written;
+        }
+        return new JoinOrder(written, conjuncts).choose();
+    }
+
+    private static boolean mayFailAcross(List<Relation> relations, Expr conjunct) {
+        List<Relation> read = relations.stream()
+                .filter(relation -> Exprs.columns(conjunct).stream().anyMatch(relation::has))
+                .toList();
+        return read.size() > 1
+                && (Exprs.canFail(conjunct)
+                        || read.stream().anyMatch(relation -> Exprs.columns(conjunct).stream()
+                                .filter(relation::has)
+                                .anyMatch(column -> relation.node.mayFail(relation.node.column(column - relation.first)))));
+    }
+
+    private void link(int from, int to, List<Expr> conjuncts) {
+        Relation target = relations.get(to);
+        List<Equality> keys = conjuncts.stream()
+                .flatMap(conjunct -> Equality.of(conjunct, relations.get(from)::has, target::has).stream())
+                .toList();
+        linked[from][to] = from != to && !keys.isEmpty();
+        refers[from][to] = linked[from][to] && isUniqueOn(target, keys.stream().map(Equality::right));
+    }
+
+    private static boolean isUniqueOn(Relation relation, Stream<Expr> values) {
+        return relation.node.isUniqueOn(values.map(value -> value instanceof Expr.Cast cast ? cast.operand() : value)
+                .flatMap(value -> value instanceof Expr.Column column ? Stream.of(column.index() - relation.first) : Stream.of())
+                .toList());
+    }
+
+    private void guessSizes() {
+        Arrays.fill(sizes, MOST_ROWS);
+        for (int round = 0; round < Math.min(count, 6); round++) {
+            double[] before = sizes.clone();
+            for (int from = 0; from < count; from++) {
+                for (int to = 0; to < count; to++) {
+                    if (refers[from][to]) {
+                        sizes[to] = Math.min(sizes[to], before[from] / (refers[to][from] ? 1 : CHILDREN));
+                    }
+                }
+            }
+        }
+    }
+
+    private static double passing(Relation relation, double size, List<Expr> conjuncts) {
+        double rows = size;
+        List<Expr> fixed = new ArrayList<>();
+        for (Expr conjunct : conjuncts) {
+            Expr own = conjunct instanceof Expr.Or ? Disjunctions.about(conjunct, relation::has) : conjunct;
+            if (!Exprs.readsOnly(own, relation::has)) {
+                continue;
+            }
+            if (own instanceof Expr.Compare compare
+                    && compare.operator() == Comparison.EQUAL
+                    && own.children().stream().anyMatch(Exprs::isConstant)) {
+                fixed.addAll(own.children());
+                rows *= EQUALITY_SHARE;
+            } else if (!(own instanceof Expr.Not(Expr.IsNull _))) {
+                rows *= OTHER_SHARE;
+            }
+        }
+        return isUniqueOn(relation, fixed.stream()) ? 1 : rows;
+    }
+
+    private List<Relation> choose() {
+        List<Integer> best = grow(0, true);
+        if (best.size() < count) {
+            return relations;
+        }
+        double least = cost(best) / MARGIN;
+        for (int start = 0; start < count; start++) {
+            List<Integer> order = grow(start, false);
+            if (cost(order) < least) {
+                best = order;
+                least = cost(order);
+            }
+        }
+        return best.stream().map(relations::get).toList();
+    }
+
+    /** Goes on with the linked relation that is written first, or else that multiplies the rows least, while there is one. */
+    private List<Integer> grow(int start, boolean asWritten) {
+        List<Integer> order = new ArrayList<>(List.of(start));
+        for (int step = 1; step < count; step++) {
+            IntStream.range(0, count)
+                    .filter(next -> !order.contains(next) && order.stream().anyMatch(each -> linked[each][next]))
+                    .boxed()
+                    .min(Comparator.comparingDouble(next -> asWritten ? next : growth(order, next)))
+                    .ifPresent(order::add);
+        }
+        return order;
+    }
+
+    /** The rows of every join but the last, each of which has to be stored. */
+    private double cost(List<Integer> order) {
+        double rows = passing[order.getFirst()];
+        double total = 0;
+        for (int joined = 1; joined < order.size() - 1; joined++) {
+            rows *= growth(order.subList(0, joined), order.get(joined));
+            total += rows;
+        }
+        return total;
+    }
+
+    /** Only its most selective link counts, since the others are seldom independent of that. */
+    private double growth(List<Integer> joined, int next) {
+        return passing[next]
+                / joined.stream()
+                        .filter(each -> linked[each][next])
+                        .mapToDouble(each -> differentKeys(each, next))
+                        .max()
+                        .orElseThrow();
+    }
+
+    private double differentKeys(int one, int other) {
+        if (refers[one][other] || refers[other][one]) {
+            return sizes[refers[one][other] ? other : one];
+        }
+        return Math.min(sizes[one], sizes[other]) / NAMESAKES;
+    }
+}
