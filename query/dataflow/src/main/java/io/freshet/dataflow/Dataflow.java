@@ -1,5 +1,8 @@
 package io.freshet.dataflow;
 
+import java.util.function.Function;
+import io.freshet.dataflow.lower.JoinOrder;
+
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
@@ -57,7 +60,8 @@ public final class Dataflow {
     static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints, Set<Technique> techniques) {
         Graph graph = new Graph();
-        Lowered lowered = lower(graph, views, definitions);
+        Map<Long, Node> asWritten = lower(new Graph(), views, definitions, _ -> Map.of()).byId();
+        Lowered lowered = lower(graph, views, definitions, view -> mayBeReordered(view, asWritten) ? hints.tableRows() : Map.of());
         List<Node> results = Time.replaceNow(graph, lowered.results());
         Program program = Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
@@ -103,10 +107,14 @@ public final class Dataflow {
         return new Profiler(program, viewIds);
     }
 
-    private record Lowered(List<Node> results, List<Node> sentries) {}
+    private record Lowered(List<Node> results, List<Node> sentries, Map<Long, Node> byId) {}
+
+    private static boolean mayBeReordered(ViewDef view, Map<Long, Node> asWritten) {
+ return view.plan().find(Plan.Join.class).size() > 1 && JoinOrder.isFreeIn(Check.notNull(asWritten.get(view.id()), "a lowered view"));
+ }
 
     /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
-    private static Lowered lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions) {
+    private static Lowered lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions, Function<ViewDef, Map<Long, Long>> sizes) {
         Map<Long, ViewDef> byId = new HashMap<>();
         definitions.forEach(view -> byId.put(view.id(), view));
         views.forEach(view -> byId.put(view.id(), view));
@@ -124,7 +132,7 @@ public final class Dataflow {
                 inOrder.putIfAbsent(view.id(), view);
                 results.put(
                         view.id(),
-                        lowering.view(view.id(), pending.removeFirst().plan()));
+                        lowering.view(view.id(), pending.removeFirst().plan(), sizes.apply(view)));
             }
             missing.forEach(pending::addFirst);
         }
@@ -132,6 +140,6 @@ public final class Dataflow {
                 views.stream()
                         .map(view -> Check.notNull(results.get(view.id()), "a lowered view"))
                         .toList(),
-                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())));
+                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())), results);
     }
 }

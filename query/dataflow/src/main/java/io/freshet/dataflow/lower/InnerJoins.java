@@ -1,5 +1,7 @@
 package io.freshet.dataflow.lower;
 
+import java.util.Map;
+
 import io.freshet.dataflow.lower.JoinOrder.Relation;
 
 import io.freshet.dataflow.graph.Graph;
@@ -38,9 +40,9 @@ final class InnerJoins {
         this.lowering = lowering;
     }
 
-    Node lower(Plan plan) {
+    Node lower(Plan plan, Map<Long, Long> tableRows) {
         List<Expr> outputs = flatten(plan);
-        waiting = new ArrayList<>(JoinOrder.of(waiting, conjuncts));
+        waiting = new ArrayList<>(JoinOrder.of(waiting, conjuncts, tableRows));
         places = new int[width];
         Arrays.fill(places, NOT_JOINED);
         Node joined = waiting.getFirst().node();

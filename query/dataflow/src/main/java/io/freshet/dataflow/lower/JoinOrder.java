@@ -1,5 +1,6 @@
 package io.freshet.dataflow.lower;
 
+
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.Datum;
@@ -37,10 +38,10 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the order of inner joins that makes the fewest rows on the way, judged by keys and filters alone. Using no statistic
- * and no constant, it is the same in every build of a view, and for views that differ only in constants.
+ * Chooses the order of inner joins that makes the fewest rows on the way, judged by tables' sizes, keys and filters. It looks at
+ * no constant, so views that differ only in those get the same order.
  */
-final class JoinOrder {
+public final class JoinOrder {
     /** A relation, whose columns are numbered from {@code first} among those of all. */
     record Relation(Node node, int first) {
         boolean has(int column) {
@@ -52,11 +53,6 @@ final class JoinOrder {
 
     /** These are guesses, so an order must seem this much cheaper to replace the written one. */
     private static final double MARGIN = 1.25;
-
-    private static final double MOST_ROWS = 1e9;
-
-    /** How many rows are taken to refer to each row by its key. */
-    private static final double CHILDREN = 10;
 
     /** How many rows are taken to share a value that is a key on neither side. */
     private static final double NAMESAKES = 100;
@@ -74,30 +70,52 @@ final class JoinOrder {
     private final double[] sizes;
     private final double[] passing;
 
-    private JoinOrder(List<Relation> relations, List<Expr> conjuncts) {
+    private JoinOrder(List<Relation> relations, double[] sizes, List<Expr> conjuncts) {
         this.relations = relations;
         this.count = relations.size();
         this.linked = new boolean[count][count];
         this.refers = new boolean[count][count];
-        this.sizes = new double[count];
+        this.sizes = sizes;
         this.passing = new double[count];
         for (int from = 0; from < count; from++) {
             for (int to = 0; to < count; to++) {
                 link(from, to, conjuncts);
             }
         }
-        guessSizes();
         Arrays.setAll(passing, each -> passing(relations.get(each), sizes[each], conjuncts));
     }
 
     /** The relations in a better order, or as they are. A condition between relations that may fail keeps them as they are. */
-    static List<Relation> of(List<Relation> written, List<Expr> conjuncts) {
-        if (written.size() < 3
+    static List<Relation> of(List<Relation> written, List<Expr> conjuncts, Map<Long, Long> tableRows) {
+        if (tableRows.isEmpty() || written.size() < 3
                 || written.size() > MOST_RELATIONS
                 || conjuncts.stream().anyMatch(conjunct -> mayFailAcross(written, conjunct))) {
             return written;
         }
-        return new JoinOrder(written, conjuncts).choose();
+        double[] sizes = written.stream().mapToDouble(relation -> biggestTable(relation.node, tableRows)).toArray();
+        return Arrays.stream(sizes).allMatch(size -> size > 0) ? new JoinOrder(written, sizes, conjuncts).choose() : written;
+    }
+
+    /**
+     * Whether a view that was lowered as written has the same errors in any order. Where a condition between two sides may fail,
+     * a band or a threshold can spare it one, and which joins get those depends on the order.
+     */
+    public static boolean isFreeIn(Node view) {
+        return Graph.reachable(List.of(view)).stream().noneMatch(node -> switch (node.op()) {
+            case Op.Threshold _ -> true;
+            case Op.Filter filter when node.input().op() instanceof Op.Join ->
+                filter.conditions().stream().map(Condition::expr).anyMatch(condition -> node.input().mayFail(condition)
+                        && !Exprs.readsOnly(condition, column -> column < node.input().input().width())
+                        && !Exprs.readsOnly(condition, column -> column >= node.input().input().width()));
+            default -> false;
+        });
+    }
+
+    private static double biggestTable(Node node, Map<Long, Long> tableRows) {
+        return Graph.reachable(List.of(node)).stream()
+                .mapToLong(each -> each.op() instanceof Op.Source(Plan.TableScan scan) ? tableRows.getOrDefault(scan.table().id(), 0L) : 0)
+                .max()
+                .orElseThrow();
     }
 
     private static boolean mayFailAcross(List<Relation> relations, Expr conjunct) {
@@ -124,20 +142,6 @@ final class JoinOrder {
         return relation.node.isUniqueOn(values.map(value -> value instanceof Expr.Cast cast ? cast.operand() : value)
                 .flatMap(value -> value instanceof Expr.Column column ? Stream.of(column.index() - relation.first) : Stream.of())
                 .toList());
-    }
-
-    private void guessSizes() {
-        Arrays.fill(sizes, MOST_ROWS);
-        for (int round = 0; round < Math.min(count, 6); round++) {
-            double[] before = sizes.clone();
-            for (int from = 0; from < count; from++) {
-                for (int to = 0; to < count; to++) {
-                    if (refers[from][to]) {
-                        sizes[to] = Math.min(sizes[to], before[from] / (refers[to][from] ? 1 : CHILDREN));
-                    }
-                }
-            }
-        }
     }
 
     private static double passing(Relation relation, double size, List<Expr> conjuncts) {
@@ -214,6 +218,6 @@ final class JoinOrder {
         if (refers[one][other] || refers[other][one]) {
             return sizes[refers[one][other] ? other : one];
         }
-        return Math.min(sizes[one], sizes[other]) / NAMESAKES;
+        return Math.max(1, Math.min(sizes[one], sizes[other]) / NAMESAKES);
     }
 }

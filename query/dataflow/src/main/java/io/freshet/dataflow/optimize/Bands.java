@@ -23,8 +23,8 @@ import java.util.stream.Stream;
  * spare a view an error.
  */
 final class Bands {
-    /** A condition that {@code point} is at least, or at most, a value of the other side. */
-    private record Limit(int pointSide, Expr point, Expr value, boolean isLow) {}
+    /** A condition that {@code point} is at least, or at most, a value of the other side. A band drops points that are NULL. */
+    private record Limit(int pointSide, Expr point, Expr value, boolean isLow, boolean mayPassNull) {}
 
     private Bands() {}
 
@@ -50,13 +50,17 @@ final class Bands {
         }
         for (Limit low : limits) {
             for (Limit high : limits) {
-                if (low.isLow && !high.isLow && low.pointSide == high.pointSide && low.point.equals(high.point)) {
+                if (low.isLow && !high.isLow && low.pointSide == high.pointSide && low.point.equals(high.point) && !(low.mayPassNull && high.mayPassNull)) {
                     return banded(graph, joined, join, List.of(low, high));
                 }
             }
         }
         // One limit lets about half of a key's rows through, which is not worth giving up hashing and shared indexes.
-        return keyed || limits.isEmpty() ? joined : banded(graph, joined, join, List.of(limits.getFirst()));
+        return limits.stream()
+                .filter(limit -> !keyed && !limit.mayPassNull)
+                .findFirst()
+                .map(limit -> banded(graph, joined, join, List.of(limit)))
+                .orElse(joined);
     }
 
     /** Each expression is over its own side's columns. */
@@ -80,7 +84,7 @@ final class Bands {
         int boundSide = Exprs.readsOnly(bound, column -> column < leftWidth) ? 0 : 1;
         return ofInequality(inequality, leftWidth)
                 .filter(limit -> limit.pointSide != boundSide && Exprs.shiftColumns(limit.value, boundSide * leftWidth).equals(bound))
-                .map(limit -> new Limit(limit.pointSide, limit.point, openIfNull(limit.value), limit.isLow));
+                .map(limit -> new Limit(limit.pointSide, limit.point, openIfNull(limit.value), limit.isLow, true));
     }
 
     /** An element of a range. An empty range has NULL for bounds, and so meets nothing. */
@@ -119,7 +123,7 @@ final class Bands {
         }
         boolean leftIsGreater = written.holds(leftFirst ? 1 : -1);
         Expr ofRight = Exprs.shiftColumns(right, -leftWidth);
-        return Stream.of(new Limit(0, left, ofRight, leftIsGreater), new Limit(1, ofRight, left, !leftIsGreater));
+        return Stream.of(new Limit(0, left, ofRight, leftIsGreater, false), new Limit(1, ofRight, left, !leftIsGreater, false));
     }
 
     private static Node banded(Graph graph, Node joined, Op.Join join, List<Limit> limits) {
