@@ -1,13 +1,11 @@
 package io.freshet.dataflow;
 
-import java.util.function.Function;
-import io.freshet.dataflow.lower.JoinOrder;
-
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.lower.JoinOrder;
 import io.freshet.dataflow.lower.Lowering;
 import io.freshet.dataflow.lower.Sentries;
 import io.freshet.dataflow.lower.Time;
@@ -26,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /** A compiled group of views. It is immutable, and equal arguments compile to the same dataflow on every node. */
 public final class Dataflow {
@@ -60,8 +59,10 @@ public final class Dataflow {
     static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints, Set<Technique> techniques) {
         Graph graph = new Graph();
-        Map<Long, Node> asWritten = lower(new Graph(), views, definitions, _ -> Map.of()).byId();
-        Lowered lowered = lower(graph, views, definitions, view -> mayBeReordered(view, asWritten) ? hints.tableRows() : Map.of());
+        Map<Long, Node> asWritten =
+                lower(new Graph(), views, definitions, _ -> Map.of()).byId();
+        Lowered lowered = lower(
+                graph, views, definitions, view -> mayBeReordered(view, asWritten) ? hints.tableRows() : Map.of());
         List<Node> results = Time.replaceNow(graph, lowered.results());
         Program program = Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
@@ -110,11 +111,16 @@ public final class Dataflow {
     private record Lowered(List<Node> results, List<Node> sentries, Map<Long, Node> byId) {}
 
     private static boolean mayBeReordered(ViewDef view, Map<Long, Node> asWritten) {
- return view.plan().find(Plan.Join.class).size() > 1 && JoinOrder.isFreeIn(Check.notNull(asWritten.get(view.id()), "a lowered view"));
- }
+        return view.plan().find(Plan.Join.class).size() > 1
+                && JoinOrder.isFreeIn(Check.notNull(asWritten.get(view.id()), "a lowered view"));
+    }
 
     /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
-    private static Lowered lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions, Function<ViewDef, Map<Long, Long>> sizes) {
+    private static Lowered lower(
+            Graph graph,
+            List<ViewDef> views,
+            Collection<ViewDef> definitions,
+            Function<ViewDef, Map<Long, Long>> sizes) {
         Map<Long, ViewDef> byId = new HashMap<>();
         definitions.forEach(view -> byId.put(view.id(), view));
         views.forEach(view -> byId.put(view.id(), view));
@@ -140,6 +146,7 @@ public final class Dataflow {
                 views.stream()
                         .map(view -> Check.notNull(results.get(view.id()), "a lowered view"))
                         .toList(),
-                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())), results);
+                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())),
+                results);
     }
 }

@@ -1,7 +1,5 @@
 package io.freshet.dataflow;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,10 +113,12 @@ class ScaleTest {
 
     @Test
     void aFilteredParentIsJoinedFirstHoweverTheJoinsAreWritten() {
-        String query = "SELECT f.id, a.v AS a, b.v AS b FROM s.big f, # WHERE a.id = f.k AND b.id = f.k AND c.id = f.v AND c.k = 7";
+        String query =
+                "SELECT f.id, a.v AS a, b.v AS b FROM s.big f, # WHERE a.id = f.k AND b.id = f.k AND c.id = f.v AND c.k = 7";
         List<Long> states = Stream.of("s.small c, s.small a, s.small b", "s.small a, s.small b, s.small c")
                 .map(parents -> {
-                    Ranges ranges = start(schema.view("v" + schema.views().size(), query.replace("#", parents)), 1, Long.MAX_VALUE);
+                    Ranges ranges = start(
+                            schema.view("v" + schema.views().size(), query.replace("#", parents)), 1, Long.MAX_VALUE);
                     ranges.feed(small, row(1, 1, 7, 5).build());
                     ranges.feed(big, rows(ROWS, _ -> 1));
                     ranges.completeStep(contents);

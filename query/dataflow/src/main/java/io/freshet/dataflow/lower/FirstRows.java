@@ -2,39 +2,18 @@ package io.freshet.dataflow.lower;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.Datum;
-import io.freshet.expr.Comparison;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.function.Builtins;
 import io.freshet.expr.aggregate.AggregateKind;
-import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Plan;
-import io.freshet.plan.SortKey;
+import io.freshet.expr.function.Builtins;
 import io.freshet.plan.AggregateCall;
+import io.freshet.plan.Plan;
 import io.freshet.plan.WindowCall;
 import io.freshet.plan.WindowCall.Edge;
 import io.freshet.plan.WindowCall.Frame;
-import io.freshet.plan.JoinKind;
-import io.freshet.dataflow.graph.Node;
-import io.freshet.dataflow.graph.Op;
-import io.freshet.dataflow.graph.Graph;
-import io.freshet.dataflow.graph.JoinKey;
-import io.freshet.dataflow.graph.Condition;
-import io.freshet.dataflow.graph.Audience;
-import io.freshet.core.SqlState;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.List;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /** Recognises ways of asking for each group's first row that, as written, would visit the whole group at every change. */
 final class FirstRows {
@@ -54,14 +33,21 @@ final class FirstRows {
                     && readers.stream().noneMatch(reader -> readsPastFirst(reader, column));
             calls.add(
                     shortened
-                            ? new AggregateCall(AggregateKind.ARRAY_OF_FIRST, call.arguments(), call.distinct(), call.filter(), call.order(), call.type())
+                            ? new AggregateCall(
+                                    AggregateKind.ARRAY_OF_FIRST,
+                                    call.arguments(),
+                                    call.distinct(),
+                                    call.filter(),
+                                    call.order(),
+                                    call.type())
                             : call);
         }
         if (calls.equals(aggregate.calls())) {
             return project;
         }
         Plan groups = new Plan.Aggregate(aggregate.input(), aggregate.keys(), calls);
-        return new Plan.Project(having == null ? groups : new Plan.Filter(groups, having.predicate()), project.outputs());
+        return new Plan.Project(
+                having == null ? groups : new Plan.Filter(groups, having.predicate()), project.outputs());
     }
 
     private static boolean readsPastFirst(Expr reader, int array) {
@@ -87,13 +73,15 @@ final class FirstRows {
         List<Expr> keys = distinct.keys().stream()
                 .map(key -> picked == null ? key : Exprs.substitute(key, picked.outputs()))
                 .toList();
-        IntPredicate sameInPartition = column ->
-                column >= types.size() || (window.partition().contains(column) && types.get(column).hasUniqueEncoding());
+        IntPredicate sameInPartition = column -> column >= types.size()
+                || (window.partition().contains(column) && types.get(column).hasUniqueEncoding());
         if (!keys.stream().allMatch(key -> Exprs.columns(key).stream().allMatch(sameInPartition))) {
             return distinct;
         }
         List<Expr> row = Lists.concat(
-                IntStream.range(0, types.size()).<Expr>mapToObj(i -> new Expr.Column(i, types.get(i))).toList(),
+                IntStream.range(0, types.size())
+                        .<Expr>mapToObj(i -> new Expr.Column(i, types.get(i)))
+                        .toList(),
                 window.calls().stream().map(call -> call.arguments().getFirst()).toList());
         Plan first = new Plan.TopK(window.input(), window.partition(), window.order(), 0, 1, false);
         return new Plan.Aggregate(new Plan.Project(first, row), keys, List.of());
@@ -104,6 +92,7 @@ final class FirstRows {
                 && place == 1
                 && frame.start() instanceof Edge.Unbounded
                 && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
-                && List.of(new Edge.Unbounded(), new Edge.Rows(0), new Edge.Peers(0)).contains(frame.end());
+                && List.of(new Edge.Unbounded(), new Edge.Rows(0), new Edge.Peers(0))
+                        .contains(frame.end());
     }
 }

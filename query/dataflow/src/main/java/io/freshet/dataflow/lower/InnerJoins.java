@@ -1,11 +1,8 @@
 package io.freshet.dataflow.lower;
 
-import java.util.Map;
-
-import io.freshet.dataflow.lower.JoinOrder.Relation;
-
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.lower.JoinOrder.Relation;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.JoinKind;
@@ -13,6 +10,7 @@ import io.freshet.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 

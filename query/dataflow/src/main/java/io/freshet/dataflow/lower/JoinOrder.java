@@ -1,41 +1,20 @@
 package io.freshet.dataflow.lower;
 
-
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.Datum;
-import io.freshet.expr.Comparison;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.function.Builtins;
-import io.freshet.expr.aggregate.AggregateKind;
-import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Plan;
-import io.freshet.plan.SortKey;
-import io.freshet.plan.AggregateCall;
-import io.freshet.plan.WindowCall;
-import io.freshet.plan.WindowCall.Edge;
-import io.freshet.plan.WindowCall.Frame;
-import io.freshet.plan.JoinKind;
+import io.freshet.dataflow.graph.Condition;
+import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.dataflow.graph.Graph;
-import io.freshet.dataflow.graph.JoinKey;
-import io.freshet.dataflow.graph.Condition;
-import io.freshet.dataflow.graph.Audience;
-import io.freshet.core.SqlState;
-import java.util.List;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.Plan;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.BitSet;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the order of inner joins that makes the fewest rows on the way, judged by tables' sizes, keys and filters. It looks at
@@ -87,13 +66,18 @@ public final class JoinOrder {
 
     /** The relations in a better order, or as they are. A condition between relations that may fail keeps them as they are. */
     static List<Relation> of(List<Relation> written, List<Expr> conjuncts, Map<Long, Long> tableRows) {
-        if (tableRows.isEmpty() || written.size() < 3
+        if (tableRows.isEmpty()
+                || written.size() < 3
                 || written.size() > MOST_RELATIONS
                 || conjuncts.stream().anyMatch(conjunct -> mayFailAcross(written, conjunct))) {
             return written;
         }
-        double[] sizes = written.stream().mapToDouble(relation -> biggestTable(relation.node, tableRows)).toArray();
-        return Arrays.stream(sizes).allMatch(size -> size > 0) ? new JoinOrder(written, sizes, conjuncts).choose() : written;
+        double[] sizes = written.stream()
+                .mapToDouble(relation -> biggestTable(relation.node, tableRows))
+                .toArray();
+        return Arrays.stream(sizes).allMatch(size -> size > 0)
+                ? new JoinOrder(written, sizes, conjuncts).choose()
+                : written;
     }
 
     /**
@@ -103,17 +87,26 @@ public final class JoinOrder {
     public static boolean isFreeIn(Node view) {
         return Graph.reachable(List.of(view)).stream().noneMatch(node -> switch (node.op()) {
             case Op.Threshold _ -> true;
-            case Op.Filter filter when node.input().op() instanceof Op.Join ->
-                filter.conditions().stream().map(Condition::expr).anyMatch(condition -> node.input().mayFail(condition)
-                        && !Exprs.readsOnly(condition, column -> column < node.input().input().width())
-                        && !Exprs.readsOnly(condition, column -> column >= node.input().input().width()));
+            case Op.Filter filter
+            when node.input().op() instanceof Op.Join ->
+                filter.conditions().stream()
+                        .map(Condition::expr)
+                        .anyMatch(condition -> node.input().mayFail(condition)
+                                && !Exprs.readsOnly(
+                                        condition,
+                                        column -> column < node.input().input().width())
+                                && !Exprs.readsOnly(
+                                        condition,
+                                        column -> column >= node.input().input().width()));
             default -> false;
         });
     }
 
     private static double biggestTable(Node node, Map<Long, Long> tableRows) {
         return Graph.reachable(List.of(node)).stream()
-                .mapToLong(each -> each.op() instanceof Op.Source(Plan.TableScan scan) ? tableRows.getOrDefault(scan.table().id(), 0L) : 0)
+                .mapToLong(each -> each.op() instanceof Op.Source(Plan.TableScan scan)
+                        ? tableRows.getOrDefault(scan.table().id(), 0L)
+                        : 0)
                 .max()
                 .orElseThrow();
     }
@@ -124,9 +117,11 @@ public final class JoinOrder {
                 .toList();
         return read.size() > 1
                 && (Exprs.canFail(conjunct)
-                        || read.stream().anyMatch(relation -> Exprs.columns(conjunct).stream()
-                                .filter(relation::has)
-                                .anyMatch(column -> relation.node.mayFail(relation.node.column(column - relation.first)))));
+                        || read.stream()
+                                .anyMatch(relation -> Exprs.columns(conjunct).stream()
+                                        .filter(relation::has)
+                                        .anyMatch(column ->
+                                                relation.node.mayFail(relation.node.column(column - relation.first)))));
     }
 
     private void link(int from, int to, List<Expr> conjuncts) {
@@ -140,7 +135,8 @@ public final class JoinOrder {
 
     private static boolean isUniqueOn(Relation relation, Stream<Expr> values) {
         return relation.node.isUniqueOn(values.map(value -> value instanceof Expr.Cast cast ? cast.operand() : value)
-                .flatMap(value -> value instanceof Expr.Column column ? Stream.of(column.index() - relation.first) : Stream.of())
+                .flatMap(value ->
+                        value instanceof Expr.Column column ? Stream.of(column.index() - relation.first) : Stream.of())
                 .toList());
     }
 
@@ -193,10 +189,10 @@ public final class JoinOrder {
         return order;
     }
 
-    /** The rows of every join but the last, each of which has to be stored. */
+    /** The rows that have to be stored: each relation's, and those of every join but the last. */
     private double cost(List<Integer> order) {
         double rows = passing[order.getFirst()];
-        double total = 0;
+        double total = Arrays.stream(passing).sum();
         for (int joined = 1; joined < order.size() - 1; joined++) {
             rows *= growth(order.subList(0, joined), order.get(joined));
             total += rows;

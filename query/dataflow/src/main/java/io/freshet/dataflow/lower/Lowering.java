@@ -100,11 +100,13 @@ public final class Lowering {
             case Plan.TableScan(TableDef table) -> read(table);
             case Plan.SystemScan _ -> graph.add(new Op.Source(plan));
             case Plan.Values values -> constant(values);
-            case Plan.Project project -> graph.project(lower(FirstRows.ofLists(project).input()), project.outputs());
+            case Plan.Project project ->
+                graph.project(lower(FirstRows.ofLists(project).input()), project.outputs());
             case Plan.Join join
             when join.kind() != JoinKind.INNER ->
                 joins.join(join.kind(), lower(join.left()), lower(join.right()), join.condition());
-            case Plan.Join _, Plan.Filter _ -> new InnerJoins(graph, filters, joins, this::lower).lower(plan, tableRows);
+            case Plan.Join _, Plan.Filter _ ->
+                new InnerJoins(graph, filters, joins, this::lower).lower(plan, tableRows);
             case Plan.Aggregate written -> {
                 Plan.Aggregate aggregate = FirstRows.ofWindows(written);
                 yield aggregates.aggregate(lower(aggregate.input()), aggregate.keys(), aggregate.calls());

@@ -1,9 +1,6 @@
 package io.freshet.dataflow.optimize;
 
-import io.freshet.expr.SqlType;
-import io.freshet.expr.resolve.Resolver;
 import io.freshet.core.SqlState;
-
 import io.freshet.dataflow.graph.Band;
 import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
@@ -12,6 +9,8 @@ import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.JoinKind;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,7 +49,11 @@ final class Bands {
         }
         for (Limit low : limits) {
             for (Limit high : limits) {
-                if (low.isLow && !high.isLow && low.pointSide == high.pointSide && low.point.equals(high.point) && !(low.mayPassNull && high.mayPassNull)) {
+                if (low.isLow
+                        && !high.isLow
+                        && low.pointSide == high.pointSide
+                        && low.point.equals(high.point)
+                        && !(low.mayPassNull && high.mayPassNull)) {
                     return banded(graph, joined, join, List.of(low, high));
                 }
             }
@@ -66,9 +69,14 @@ final class Bands {
     /** Each expression is over its own side's columns. */
     private static Stream<Limit> limits(Expr condition, int leftWidth) {
         return switch (condition) {
-            case Expr.Call call when call.name().equals("@>") -> within(call.arguments().getFirst(), call.arguments().getLast(), leftWidth);
-            case Expr.Call call when call.name().equals("<@") -> within(call.arguments().getLast(), call.arguments().getFirst(), leftWidth);
-            case Expr.Or or when or.children().size() == 2 ->
+            case Expr.Call call
+            when call.name().equals("@>") ->
+                within(call.arguments().getFirst(), call.arguments().getLast(), leftWidth);
+            case Expr.Call call
+            when call.name().equals("<@") ->
+                within(call.arguments().getLast(), call.arguments().getFirst(), leftWidth);
+            case Expr.Or or
+            when or.children().size() == 2 ->
                 Stream.concat(
                         unlessNull(or.children().getFirst(), or.children().getLast(), leftWidth),
                         unlessNull(or.children().getLast(), or.children().getFirst(), leftWidth));
@@ -83,7 +91,9 @@ final class Bands {
         }
         int boundSide = Exprs.readsOnly(bound, column -> column < leftWidth) ? 0 : 1;
         return ofInequality(inequality, leftWidth)
-                .filter(limit -> limit.pointSide != boundSide && Exprs.shiftColumns(limit.value, boundSide * leftWidth).equals(bound))
+                .filter(limit -> limit.pointSide != boundSide
+                        && Exprs.shiftColumns(limit.value, boundSide * leftWidth)
+                                .equals(bound))
                 .map(limit -> new Limit(limit.pointSide, limit.point, openIfNull(limit.value), limit.isLow, true));
     }
 
@@ -97,15 +107,19 @@ final class Bands {
         return Stream.of("lower", "upper").flatMap(end -> {
             SqlType type = SqlType.of(element.type().kind());
             Expr bound = new Expr.Case(
-                    List.of(new Expr.When(hasAny, openIfNull(new Expr.Call(end, List.of(range), type)))), Exprs.nullOf(type), type);
+                    List.of(new Expr.When(hasAny, openIfNull(new Expr.Call(end, List.of(range), type)))),
+                    Exprs.nullOf(type),
+                    type);
             Comparison operator = end.equals("lower") ? Comparison.GREATER_OR_EQUAL : Comparison.LESS_OR_EQUAL;
-            return ofInequality(new Expr.Compare(operator, element, bound), leftWidth).filter(limit -> limit.pointSide != rangeSide);
+            return ofInequality(new Expr.Compare(operator, element, bound), leftWidth)
+                    .filter(limit -> limit.pointSide != rangeSide);
         });
     }
 
     /** A band takes an ERROR for no bound, and nothing else reads this one. */
     private static Expr openIfNull(Expr bound) {
-        return new Expr.Coalesce(List.of(bound, Resolver.raise(SqlState.INTERNAL_ERROR, "no bound", bound.type())), bound.type());
+        return new Expr.Coalesce(
+                List.of(bound, Resolver.raise(SqlState.INTERNAL_ERROR, "no bound", bound.type())), bound.type());
     }
 
     /** An inequality between the sides, read both ways. */
@@ -123,7 +137,8 @@ final class Bands {
         }
         boolean leftIsGreater = written.holds(leftFirst ? 1 : -1);
         Expr ofRight = Exprs.shiftColumns(right, -leftWidth);
-        return Stream.of(new Limit(0, left, ofRight, leftIsGreater, false), new Limit(1, ofRight, left, !leftIsGreater, false));
+        return Stream.of(
+                new Limit(0, left, ofRight, leftIsGreater, false), new Limit(1, ofRight, left, !leftIsGreater, false));
     }
 
     private static Node banded(Graph graph, Node joined, Op.Join join, List<Limit> limits) {

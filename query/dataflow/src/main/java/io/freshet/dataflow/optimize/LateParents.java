@@ -1,39 +1,19 @@
 package io.freshet.dataflow.optimize;
 
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.Datum;
-import io.freshet.expr.Comparison;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.function.Builtins;
-import io.freshet.expr.aggregate.AggregateKind;
-import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Plan;
-import io.freshet.plan.SortKey;
-import io.freshet.plan.AggregateCall;
-import io.freshet.plan.WindowCall;
-import io.freshet.plan.WindowCall.Edge;
-import io.freshet.plan.WindowCall.Frame;
-import io.freshet.plan.JoinKind;
-import io.freshet.dataflow.graph.Node;
-import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
-import io.freshet.dataflow.graph.Condition;
-import io.freshet.dataflow.graph.Audience;
-import io.freshet.core.SqlState;
-import java.util.List;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +36,11 @@ final class LateParents {
         List<Integer> deciding = deciding(top, input);
         List<Expr> narrow = new ArrayList<>(columns);
         Map<Parent, List<Integer>> late = new LinkedHashMap<>();
-        for (Parent parent : parents(rows, IntStream.range(0, rows.width()).boxed().toList())) {
+        for (Parent parent :
+                parents(rows, IntStream.range(0, rows.width()).boxed().toList())) {
             List<Integer> own = IntStream.range(0, columns.size())
-                    .filter(i -> !deciding.contains(i) && narrow.get(i) instanceof Expr.Column column
+                    .filter(i -> !deciding.contains(i)
+                            && narrow.get(i) instanceof Expr.Column column
                             && parent.places.contains(column.index())
                             && !keyOf(parent).contains(parent.places.indexOf(column.index())))
                     .boxed()
@@ -83,7 +65,9 @@ final class LateParents {
                 keys.add(new JoinKey(nextKey++, key, false));
             }
             int first = shown.width();
-            each.getValue().forEach(i -> outputs.set(i, Exprs.remapColumns(columns.get(i), c -> first + parent.places.indexOf(c))));
+            each.getValue()
+                    .forEach(i ->
+                            outputs.set(i, Exprs.remapColumns(columns.get(i), c -> first + parent.places.indexOf(c))));
             shown = graph.add(new Op.Join(JoinKind.LEFT, keys), shown, parent.node);
         }
         return graph.project(shown, outputs);
@@ -91,7 +75,8 @@ final class LateParents {
 
     /** The columns of the order, and those that break its ties, from the left, until no two rows agree. */
     private static List<Integer> deciding(Op.TopK top, Node input) {
-        List<Integer> deciding = new ArrayList<>(top.order().stream().map(SortKey::column).toList());
+        List<Integer> deciding =
+                new ArrayList<>(top.order().stream().map(SortKey::column).toList());
         for (int column = 0; top.ties() && column < input.width() && !input.isUniqueOn(deciding); column++) {
             deciding.add(column);
             if (!input.types().get(column).isComparable()) {

@@ -1,11 +1,10 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.Objects;
-
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -26,7 +25,10 @@ public final class Optimizer {
         List<Node> reshaped = Graph.rewrite(Bands.find(graph, views), (node, inputs) -> switch (node.op()) {
             case Op.Join join
             when techniques.contains(Technique.SHARED_INDEXES) -> LateFilters.join(graph, estimates, join, inputs);
-            case Op.TopK top -> Objects.requireNonNullElseGet(LateParents.topK(graph, top, inputs.getFirst()), () -> LateColumns.topK(graph, top, inputs.getFirst()));
+            case Op.TopK top ->
+                Objects.requireNonNullElseGet(
+                        LateParents.topK(graph, top, inputs.getFirst()),
+                        () -> LateColumns.topK(graph, top, inputs.getFirst()));
             case Op.Aggregate aggregate -> {
                 Node result = techniques.contains(Technique.EARLY_AGGREGATION)
                         ? early.belowJoins(aggregate, inputs.getFirst())

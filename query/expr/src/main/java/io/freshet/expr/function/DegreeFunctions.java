@@ -15,10 +15,10 @@ final class DegreeFunctions {
     /** An angle from 0 to 90 with the same sine and cosine as another, but for their signs. */
     private record Folded(double angle, int sineSign, int cosineSign) {
         static Folded of(double degrees) {
-            double turn = Math.abs(inDomain(degrees % 360, degrees));
+            double signed = inDomain(degrees % 360, degrees);
+            double turn = signed < 0 ? -signed : signed;
             double half = turn > 180 ? 360 - turn : turn;
-            return new Folded(
-                    half > 90 ? 180 - half : half, (degrees % 360 < 0) != (turn > 180) ? -1 : 1, half > 90 ? -1 : 1);
+            return new Folded(half > 90 ? 180 - half : half, (signed < 0) != (turn > 180) ? -1 : 1, half > 90 ? -1 : 1);
         }
 
         double sine() {
@@ -38,7 +38,7 @@ final class DegreeFunctions {
         unary(library, "sind", x -> Folded.of(x).sine());
         unary(library, "cosd", x -> Folded.of(x).cosine());
         unary(library, "tand", x -> Folded.of(x).sine() / Folded.of(x).cosine() / tangentOf45 + 0.0);
-        unary(library, "cotd", x -> Folded.of(x).cosine() / Folded.of(x + 0.0).sine() / cotangentOf45 + 0.0);
+        unary(library, "cotd", x -> Folded.of(x).cosine() / Folded.of(x).sine() / cotangentOf45 + 0.0);
         unary(library, "asind", x -> inDomain(x >= 0 ? arcsine(x) : -arcsine(-x), x));
         unary(library, "acosd", x -> inDomain(x >= 0 ? arccosine(x) : 90 + arcsine(-x), x));
         unary(library, "atand", x -> StrictMath.atan(x) / ARCTANGENT_OF_ONE * 45);

@@ -45,7 +45,13 @@ record AsOf(Column sorted, Comparison operator, Expr outerValue) {
     private static Expr origin(Rel rel, Expr value) {
         return switch (rel.step()) {
             case Step.Project(Rel input, List<Expr> values) ->
-                origin(input, Exprs.replaceColumns(value, column -> rel.columns().contains(column) ? values.get(rel.columns().indexOf(column)) : column));
+                origin(
+                        input,
+                        Exprs.replaceColumns(
+                                value,
+                                column -> rel.columns().contains(column)
+                                        ? values.get(rel.columns().indexOf(column))
+                                        : column));
             case Step.Filter filter -> origin(filter.input(), value);
             default -> value;
         };
@@ -57,7 +63,11 @@ record AsOf(Column sorted, Comparison operator, Expr outerValue) {
         WindowCall.Frame before = new WindowCall.Frame(new Edge.Rows(-1), new Edge.Rows(-1));
         Rel spans = rows.filter(Conditions.isNotNull(sorted))
                 .topK(Lists.append(partition, sorted), top.order(), 0, 1, null)
-                .window(partition, top.order().subList(0, 1), List.of(new WindowCall.Pick(sorted, 1, before)), List.of(nearer));
+                .window(
+                        partition,
+                        top.order().subList(0, 1),
+                        List.of(new WindowCall.Pick(sorted, 1, before)),
+                        List.of(nearer));
         return new Unnested(
                 spans,
                 List.of(

@@ -51,7 +51,8 @@ final class Lifter {
                 lift(input)
                         .map(lifted ->
                                 new Unnested(lifted.rel().expand(arrays, rel.addedColumns()), lifted.conditions()));
-            case Step.TopK top -> grouped(rel, top.input()).or(() -> lift(top.input()).flatMap(rows -> nearest(top, rows)));
+            case Step.TopK top ->
+                grouped(rel, top.input()).or(() -> lift(top.input()).flatMap(rows -> nearest(top, rows)));
             case Step.Window window -> grouped(rel, window.input());
             default -> Optional.empty();
         };
@@ -113,11 +114,15 @@ final class Lifter {
         for (Expr condition : rows.conditions()) {
             Optional<AsOf> bound = AsOf.of(top, rows.rel(), condition);
             if (bound.isPresent()) {
-                List<Expr> others = rows.conditions().stream().filter(other -> !other.equals(condition)).toList();
-                return keyed(new Unnested(rows.rel(), others), top.input().columns()).map(keyed -> {
-                    Unnested spans = bound.get().spans(top, keyed.rel, Lists.concat(keyed.keys, top.partition()), ids);
-                    return new Unnested(spans.rel(), Lists.concat(keyed.conditions, spans.conditions()));
-                });
+                List<Expr> others = rows.conditions().stream()
+                        .filter(other -> !other.equals(condition))
+                        .toList();
+                return keyed(new Unnested(rows.rel(), others), top.input().columns())
+                        .map(keyed -> {
+                            Unnested spans =
+                                    bound.get().spans(top, keyed.rel, Lists.concat(keyed.keys, top.partition()), ids);
+                            return new Unnested(spans.rel(), Lists.concat(keyed.conditions, spans.conditions()));
+                        });
             }
         }
         return Optional.empty();

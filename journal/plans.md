@@ -1,0 +1,49 @@
+# Plans that don't depend on how a query is written
+
+Seven everyday forms were right but slow. Each got a rewrite to operators that already existed.
+
+## The order of joins
+
+**First attempt: keys and filters alone.** A table that others refer to by its key was taken to be a tenth of their size. That needs no statistic, so the order
+would be the same in every build. It was wrong for Lumen, whose `incidents` refer to `shipments` and are far fewer. Three views began with
+carriers and shipments, and renaming the biggest carrier went from 10 ms to 495 ms (`LumenBenchmark 0.3 1`, one run each).
+
+**Sizes stored with the view** would also be the same in every build. But views are often made on empty tables, and two views that differ only in a constant
+could get different orders, and lose their sharing. Not built.
+
+**Chosen: the run's own hints.** A run already has the row counts that it was placed with, and all its views see the same. The risk is that two builds of one
+view must give equal deltas, errors included. Order decides an error in two ways: a join key that fails is raised for whichever rows have got that far,
+and a band or threshold may spare a pair its error. So each view is first lowered as written, and is reordered only if that shows neither. A condition on one table
+may fail freely, since it is raised above all the joins in any order.
+
+Counting only the joins' rows moved one Lumen view off a shared index, for 5% more state. The cost now includes the tables' own rows, and an order has to
+seem a quarter cheaper in all.
+
+Left: orders are left-deep, filters are guessed at a tenth or a half, and a run whose tables were empty keeps the written order until it is built again.
+
+## As of
+
+`LATERAL (... WHERE since <= at ORDER BY since DESC LIMIT 1)` paired each row with every earlier one. Now `lag` gives each inner row the span in which it is
+the answer, and a band join finds it. A new operator with one search for each row would be a little faster, but would need its own state, spilling and checkpoints.
+
+A million rows against 1,000 spans fill in 1.5 to 2.5 CPU s in the dataflow alone, `tstzrange(a, b) @> t` in 1.9 to 3.6, and two inequalities in 1.3 to 2.0 (four runs
+each, on a busy machine).
+
+The last span has no end, so bands learnt `bound IS NULL OR point < bound`. The first version was wrong, and the random comparison with PostgreSQL caught it in its
+eighth step: that condition is true of a NULL point, which a band drops. It now counts only beside a bound that rejects NULL.
+
+## The latest row of each key
+
+| form | it visited | now |
+| --- | --- | --- |
+| `NOT EXISTS` a later one | every row of the key, joined with the new greatest | a threshold, which visits the rows that the greatest passes |
+| `DISTINCT` with `first_value` | every row of the partition | a top 1 |
+| `(array_agg(...))[1]` | every row, to write the array, which failed past 16 MB | a list that stops at its first item |
+
+`first_value` without `DISTINCT` changes every row of its partition, so it has nothing to gain.
+
+## A top 10 with a parent's column
+
+Moving the limit below the join would be wrong, since nothing says that every row has its parent. So the join stays as a test of existence, which a change
+to the parent's other columns doesn't pass, and the shown rows look those up again. Ties break by columns from the left, so a column
+that may break one stays where it is.
