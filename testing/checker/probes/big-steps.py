@@ -1,7 +1,7 @@
 """Big transactions, one after another, while workers, stores, replicas and gateways are killed and paused.
 
 Every answer of five views, to readers and to subscribers that stay or roam, must be PostgreSQL's for the version that it names.
-SEED, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
+With OTHER_VIEWS=1 it has twenty, of the other operators. SEED, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
 """
 
 import os
@@ -20,6 +20,28 @@ VIEWS = {
     "grouped": "SELECT v % 40000, count(*) || ' ' || max(note) FROM {s}.t GROUP BY 1",
     "unmatched": "SELECT t.id, coalesce(u.note, 'none') FROM {s}.t LEFT JOIN {s}.t u ON u.id = t.v WHERE t.id % 2 = 0",
 }
+OTHER_VIEWS = {
+    "ranked": "SELECT id, n FROM (SELECT id, rank() OVER (PARTITION BY k ORDER BY v DESC) n FROM {s}.t) q WHERE n <= 30",
+    "running": "SELECT id, sum(v) OVER (PARTITION BY id / 50 ORDER BY id) FROM {s}.t WHERE id % 4 = 0",
+    "neighbours": "SELECT id, coalesce(lag(v) OVER (PARTITION BY k ORDER BY v, id), 0) FROM {s}.t WHERE id % 5 = 0",
+    "first": "SELECT id, note FROM {s}.t ORDER BY v DESC, id LIMIT 500 OFFSET 20",
+    "latest": "SELECT DISTINCT ON (v % 9000) id, note FROM {s}.t ORDER BY v % 9000, id DESC",
+    "different": "SELECT k, count(DISTINCT v) || ' ' || min(v) || ' ' || count(DISTINCT note) FROM {s}.t GROUP BY k",
+    "absent": "SELECT id, note FROM {s}.t WHERE NOT EXISTS (SELECT FROM {s}.t u WHERE u.v = t.id) AND id % 3 = 0",
+    "present": "SELECT id, name FROM {s}.d WHERE EXISTS (SELECT FROM {s}.t WHERE t.k = d.id AND t.v % 1000 < d.id)",
+    "both_sides": "SELECT coalesce(t.id, u.v) % 3000, count(t.id) || ' ' || count(u.id) FROM {s}.t FULL JOIN {s}.t u ON u.v = t.id GROUP BY 1",
+    "excepted": "SELECT id % 20000, 'x' FROM {s}.t EXCEPT ALL SELECT v % 20000, 'x' FROM {s}.t",
+    "above": "SELECT k, count(*) FROM {s}.t JOIN (SELECT k, avg(v) FROM {s}.t GROUP BY k) q USING (k) WHERE v > avg GROUP BY k",
+    "chained": "SELECT t.id % 5000, max(name) || sum(w.v) FROM {s}.t JOIN {s}.t u ON u.id = t.v JOIN {s}.t w ON w.id = u.v JOIN {s}.d ON d.id = w.k GROUP BY 1",
+    "banded": "SELECT d.id, count(t.id) FROM {s}.d LEFT JOIN {s}.t ON t.v BETWEEN d.id * 1000 AND d.id * 1000 + 1500 GROUP BY 1",
+    "listed": "SELECT id / 100, md5(string_agg(v::text, ',' ORDER BY v)) FROM {s}.t GROUP BY 1",
+    "rolled": "SELECT coalesce(k, 100), coalesce(v % 3, 3) || ' ' || count(*) FROM {s}.t GROUP BY ROLLUP (k, v % 3)",
+    "middle": "SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM {s}.t GROUP BY k",
+    "as_of": "SELECT d.id, q.id FROM {s}.d, LATERAL (SELECT id FROM {s}.t WHERE k = d.id AND v <= d.id * 1000 ORDER BY v DESC, id LIMIT 1) q",
+    "unbeaten": "SELECT id, note FROM {s}.t WHERE NOT EXISTS (SELECT FROM {s}.t u WHERE u.id / 20 = t.id / 20 AND u.v > t.v)",
+    "top_joined": "SELECT t.id, name FROM {s}.t JOIN {s}.d ON d.id = t.k ORDER BY v, t.id LIMIT 10",
+    "hot": "SELECT d.id, count(*) || ' ' || max(name || note) FROM {s}.d JOIN {s}.t ON t.k = d.id AND t.v > length(name) GROUP BY 1",
+}
 TABLES = """CREATE TABLE {s}.t (id int PRIMARY KEY, k int, v int, note text); CREATE TABLE {s}.d (id int PRIMARY KEY, name text);
     CREATE TABLE {s}.version (id int PRIMARY KEY, n int); CREATE TABLE {s}.ticks (id int PRIMARY KEY, n int)"""
 FIRST = """INSERT INTO {s}.d SELECT g, 'd' || g FROM generate_series(0, 99) g;
@@ -29,12 +51,13 @@ seed = int(os.environ.get("SEED", 1))
 draw, faults = random.Random(seed), random.Random(-seed)
 settings = [f"--set={each}" for each in os.environ.get("SETTINGS", "").split()]
 cluster = Cluster("--sources", "s", "--workers", "3", *settings, memory_mb=10000)
-oracle = Postgres().connect()
+oracle = Postgres(settings=["fsync=off", "jit=off", "work_mem=64MB"]).connect()
 for statement in TABLES, FIRST:
     oracle.execute(statement.format(s="public"))
     cluster.connect().execute(statement.format(s="s"))
+oracle.execute("CREATE INDEX ON t (v); SET enable_nestloop = off")
 trial = Trial(cluster, allowed=("72000",))
-for name, query in VIEWS.items():
+for name, query in (OTHER_VIEWS if os.environ.get("OTHER_VIEWS") else VIEWS).items():
     trial.define(name, query, "s", "version")
 trial.expect(oracle, "version", version := 0)
 
