@@ -120,7 +120,7 @@ def query(keys):
             f"SELECT count(*), sum(y.id) FROM $R x {draw.choice(['', 'LEFT'])} JOIN $R y ON {pair} {few}",
             f"SELECT count(*), sum(x.id) FROM $R x {few} AND {draw.choice(['', 'NOT'])} EXISTS (SELECT FROM $R y WHERE {pair})",
             f"SELECT count(*), sum(x.id) FROM $R x {few} AND {other} NOT IN (SELECT {column} FROM $R {where})",
-            f"SELECT x.id, y.id FROM $R x, LATERAL (SELECT id FROM $R y WHERE {pair} {tail}) y {few} ORDER BY 1, 2",
+            f"SELECT x.id, y.id FROM (SELECT * FROM $R x {few}) x, LATERAL (SELECT id FROM $R y WHERE {pair} {tail}) y ORDER BY 1, 2",
             f"SELECT count(*), sum(id) FROM (SELECT * FROM $R {tail}) q {where}",
         ]
     )
