@@ -72,9 +72,14 @@ class Trial:
     def log(self, *words):
         print(f"{time.monotonic() - self.began:6.1f}", *words, flush=True)
 
-    def define(self, view, query, schema, counter):
-        """`query` has {s} for its tables' schema. `counter` is the table whose one row has the version."""
-        self.queries[view] = query.format(s="public"), counter
+    def define(self, view, query, schema, counter, filters=("",)):
+        """`query` has {s} for its tables' schema. `counter` is the table whose one row has the version.
+
+        The view has clients of its own for each of the `filters`, which are WHERE clauses that keep the version's row.
+        """
+        for where in filters:
+            filtered = f"SELECT * FROM ({query.format(s='public')}) q (a, b) {where}"
+            self.queries[f"{view} {where}".strip()] = filtered, counter
         self.cluster.connect().execute(
             f"CREATE MATERIALIZED VIEW {view} AS SELECT a::bigint, b::text FROM ({query.format(s=schema)}) q (a, b)"
             f" UNION ALL SELECT -1, n::text FROM {schema}.{counter}"
@@ -183,7 +188,7 @@ class Trial:
         """The second changes gateway every few seconds."""
         closed, frontier, gateway = Sum(), None, number
         while True:
-            total, asked = closed.copy(), time.monotonic()
+            total, asked, stay = closed.copy(), time.monotonic(), random.uniform(0.1, 4)
             after = f" AFTER '{frontier}'" if frontier else ""
             try:
                 connection = self.cluster.connect(gateway, connect_timeout=5)
@@ -197,7 +202,7 @@ class Trial:
                             self.notes.put(f"{view} went back from {frontier} to {at}")
                         total, closed, frontier, now = total.copy(), total.copy(), at.decode(), time.monotonic()
                         self.notes.put(Answer(view, f"subscriber {number}", asked, now, frontier, *total.figures()))
-                        if number == 2 and now - asked > 3:
+                        if number == 2 and now - asked > stay:
                             connection.close()
                             break
             except psycopg.Error as error:
@@ -217,7 +222,7 @@ class Trial:
                         view, total, asked = random.choice(list(self.queries)), Sum(), time.monotonic()
                         at_a_moment = random.random() < 0.3
                         connection.execute("BEGIN READ ONLY" if at_a_moment else "")
-                        with connection.cursor().copy(f"COPY (TABLE {view}) TO STDOUT") as lines:
+                        with connection.cursor().copy(f"COPY (SELECT * FROM {view}) TO STDOUT") as lines:
                             for line in lines:
                                 total.add(bytes(line), 1)
                         (frontier,) = connection.execute("SHOW freshet.frontier").fetchone()

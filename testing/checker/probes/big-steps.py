@@ -1,7 +1,8 @@
 """Big transactions, one after another, while workers, stores, replicas and gateways are killed and paused.
 
 Every answer of five views, to readers and to subscribers that stay or roam, must be PostgreSQL's for the version that it names.
-With OTHER_VIEWS=1 it has twenty, of the other operators. SEED, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
+With OTHER_VIEWS=1 it has twenty, of the other operators. With FILTERED=1 every client asks for a few keys.
+SEED, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
 """
 
 import os
@@ -56,9 +57,15 @@ for statement in TABLES, FIRST:
     oracle.execute(statement.format(s="public"))
     cluster.connect().execute(statement.format(s="s"))
 oracle.execute("CREATE INDEX ON t (v); SET enable_nestloop = off")
+
+
+def some_keys():
+    return f"WHERE a IN (-1, {', '.join(str(key) for key in draw.sample(range(ROWS // 2), 40))})"
+
+
 trial = Trial(cluster, allowed=("72000",))
 for name, query in (OTHER_VIEWS if os.environ.get("OTHER_VIEWS") else VIEWS).items():
-    trial.define(name, query, "s", "version")
+    trial.define(name, query, "s", "version", [some_keys() for _ in range(3)] if os.environ.get("FILTERED") else [""])
 trial.expect(oracle, "version", version := 0)
 
 
