@@ -13,10 +13,12 @@ import psycopg
 from harness import Cluster, Postgres, verdict
 
 SCALARS = """0|1|-1|2|1.0|2.5|-0.5|1e3|3000000000|true|false|null|"a"|"A"|"ab"|""|"1"|" 1"|"1.5"|"t"|"NaN"|"é"|"a\\nb"
-"2026-01-02"|"2026-01-02T03:04:05"|"2026-01-02 03:04:05+02"|"2026-01-02T03:04:05.5Z"|"2026-02-30\"""".replace("\n", "|").split("|")
+"2026-01-02"|"2026-01-02T03:04:05"|"2026-01-02 03:04:05+02"|"2026-01-02T03:04:05.5Z"|"2026-02-30\"""".replace(
+    "\n", "|"
+).split("|")
 METHODS = "type size double ceiling floor abs keyvalue boolean string bigint integer number decimal datetime date timestamp timestamp_tz"
-NUMBERS = "0 0 1 1 2 2 3 4 -1 0.5 1.0000005 1.000002 -0 1e-7".split()
-ODD_NUMBERS = "NaN Infinity -Infinity 1e308 1e-320".split()
+NUMBERS = ["0", "0", "1", "1", "2", "2", "3", "4", "-1", "0.5", "1.0000005", "1.000002", "-0", "1e-7"]
+ODD_NUMBERS = ["NaN", "Infinity", "-Infinity", "1e308", "1e-320"]
 TYPES = """int2|int4|int8|numeric|numeric(3,1)|float4|float8|bool|date|time|timestamp|timestamptz|interval|uuid|json|jsonb|jsonpath|varchar(2)
 char(2)|bytea|int[]|varchar(2)[]|point|box|circle|polygon|inet|cidr|int4range|money|oid""".replace("\n", "|").split("|")
 INPUTS = """| |1| 1 |+1|1.|.5|1e3|1_000|0x1f|99.95|40000|1e39|1e-50|NaN|inf|t|of|o|yes |2026-01-02|2026-02-30|20260102|Jan 2 2026|24:00|12:60
@@ -105,7 +107,7 @@ def about_shapes():
     return pick(
         [
             *[f"{shape()} {pick(['<->', '<->', '@>', '@>', '<@', '&&', '~=', '+', '-'])} {shape()}"] * 6,
-            f"{pick('point box circle polygon center area width height radius diameter npoints'.split())}({shape()})",
+            f"{pick(['point', 'box', 'circle', 'polygon', 'center', 'area', 'width', 'height', 'radius', 'diameter', 'npoints'])}({shape()})",
             f"({shape()})::{pick(['point', 'box', 'circle', 'polygon'])}",
             f"({shape()})[{draw.randint(-1, 2)}]",
             f"{pick(['box', 'circle'])}({shape()}, {pick([shape(), '2'])})",
@@ -117,7 +119,7 @@ def about_others():
     angle = pick([number(), str(15 * draw.randint(-50, 50))])
     return pick(
         [
-            f"{pick('sind cosd tand cotd asind acosd atand'.split())}('{angle}'::float8)",
+            f"{pick(['sind', 'cosd', 'tand', 'cotd', 'asind', 'acosd', 'atand'])}('{angle}'::float8)",
             f"atan2d('{number()}'::float8, '{number()}'::float8)",
             *[f"pg_input_is_valid('{pick(INPUTS)}', '{pick(TYPES)}')"] * 4,
         ]
@@ -148,7 +150,9 @@ for _ in range(int(os.environ.get("EXPRESSIONS", 30_000))):
     elif got == expected:
         counts["same error" if isinstance(got, str) else "same answer"] += 1
     else:
-        problems.append((isinstance(got, str) and isinstance(expected, str), len(expression), expression, got, expected))
+        problems.append(
+            (isinstance(got, str) and isinstance(expected, str), len(expression), expression, got, expected)
+        )
 for _, _, expression, got, expected in sorted(problems, key=lambda each: each[:2])[:60]:
     print(f"{expression} gives {got}, not {expected}")
 assert counts["same answer"]
