@@ -368,7 +368,7 @@ final class Leadership {
                             run.views().size(),
                             run.start().frontier(),
                             run.workerNames(),
-                            run.resumes() == null ? "" : ", from a checkpoint"));
+                            run.resumes() != null ? ", from a checkpoint" : run.origin() != null ? ", as a copy" : ""));
             placing = true;
             propose(new Command.Place(change), _ -> {});
         }

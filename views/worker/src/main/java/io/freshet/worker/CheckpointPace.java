@@ -30,16 +30,25 @@ final class CheckpointPace {
     /** A replay of less than this pays for isn't worth avoiding. */
     private static final long LEAST_BYTES = 16 << 20;
 
+    /** A checkpoint that is asked for waits this long for the fill's state to move to files, which makes it much smaller. */
+    private static final long TIDYING_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A thread saves so much in about 0.15 s. Readers are not made to wait longer for a copy. */
+    private static final long MOST_BYTES_A_THREAD = 128 << 20;
+
     private final Env env;
     private final LongSupplier cpuNanos;
     private final long intervalNanos;
     private final boolean hasStandbys;
     private final boolean isWorthIt;
+    private final int threads;
     private long latestNanos;
     private long earliestNanos;
     private long dueCpuNanos;
     private long rowsUntilDue;
     private long pausedNanos;
+    private long requestedNanos;
+    private boolean isRequested;
     private boolean tidy;
     private boolean due;
     private boolean underWay;
@@ -51,14 +60,32 @@ final class CheckpointPace {
                 env.config().get(ClusterSetting.WORKER_CHECKPOINT_INTERVAL).toNanos();
         this.hasStandbys = env.config().get(ClusterSetting.STANDBYS) > 0
                 && env.config().names(Role.WORKER).size() > 1;
-        long rows = run.tableRows().values().stream().mapToLong(Long::longValue).sum();
-        this.isWorthIt = intervalNanos > 0 && rows >= env.config().get(ClusterSetting.WORKER_CHECKPOINT_ROWS);
+        this.isWorthIt = run.takesCheckpoints(env.config());
+        this.threads = Math.min(run.slices(), env.pool().threads());
         this.latestNanos = env.nanoTime();
     }
 
     /** What the fill left in memory has moved to files, so a checkpoint is small from now on. */
     void tidied() {
         tidy = true;
+    }
+
+    /** Another run is to start as a copy of this one, so even a holder takes one. */
+    void request() {
+        if (!isRequested) {
+            isRequested = true;
+            requestedNanos = env.nanoTime();
+        }
+    }
+
+    /** Whether a request is yet to be met or given up. */
+    boolean isRequested() {
+        return isRequested;
+    }
+
+    /** Whether saving so much would keep readers waiting for longer than a standby is worth. */
+    boolean isTooLong(long bytes, boolean hasReaders) {
+        return hasReaders && hasStandbys && bytes > threads * MOST_BYTES_A_THREAD;
     }
 
     void fed(int rows) {
@@ -77,7 +104,8 @@ final class CheckpointPace {
 
     /** Whether to save after the step that is being released. If so, {@link #paused} and {@link #wentOn} follow. */
     boolean begin(boolean hasReaders) {
-        if (!due || (hasReaders && hasStandbys)) {
+        boolean isAskedFor = isRequested && !underWay && (tidy || env.nanoTime() - requestedNanos > TIDYING_NANOS);
+        if (!isAskedFor && (!due || (hasReaders && hasStandbys))) {
             return false;
         }
         due = false;
@@ -93,6 +121,7 @@ final class CheckpointPace {
     void wentOn(long bytes) {
         long pause = env.nanoTime() - pausedNanos;
         underWay = false;
+        isRequested = false;
         latestNanos = env.nanoTime() + intervalNanos;
         long forPause = pause * (hasStandbys ? STANDBY_TIME_PER_PAUSE : HOLDER_TIME_PER_PAUSE);
         earliestNanos = env.nanoTime() + Math.max(LEAST_NANOS, forPause);

@@ -355,6 +355,11 @@ final class Lead {
         return rank > 0 || publisher.status().leased() > 0 || (phase != Phase.FILLING && publisher.hasDesertedViews());
     }
 
+    /** The version that the stores have of all its views, as far as it has heard. */
+    long storeVersion() {
+        return publisher.status().storeVersion();
+    }
+
     boolean holdsLeases() {
         return publisher.status().holdsAllLeases();
     }

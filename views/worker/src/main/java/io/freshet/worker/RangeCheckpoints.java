@@ -11,13 +11,16 @@ import io.freshet.core.codec.Codec;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.store.rows.RowDigest;
 import io.freshet.worker.checkpoint.Checkpoints;
+import io.freshet.worker.checkpoint.Lender;
 import io.freshet.worker.checkpoint.Manifest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,9 +33,6 @@ import org.slf4j.event.Level;
 /** One range's use of checkpoints: the one that it may start from, and those that it takes. */
 final class RangeCheckpoints {
     private static final Logger LOG = LoggerFactory.getLogger(RangeCheckpoints.class);
-
-    /** Other nodes may share the disk, and their logs can't wait. */
-    private static final long DISK_RESERVE_BYTES = 2L << 30;
 
     private final Env env;
     private final Checkpoints checkpoints;
@@ -90,7 +90,18 @@ final class RangeCheckpoints {
                         throw new Unusable(String.valueOf(e.getMessage()));
                     }
                 },
+                Pool.Priority.BULK,
                 done);
+    }
+
+    /** Lends this run's checkpoints to the runs that start as its copies. */
+    Lender lend(Lender.Origin origin) {
+        return new Lender(env, checkpoints, run.id(), origin);
+    }
+
+    /** The size of the one that it starts from, if any. */
+    OptionalLong loadedBytes() {
+        return manifest == null ? OptionalLong.empty() : OptionalLong.of(manifest.heapBytes());
     }
 
     Optional<Map<Long, RowDigest>> digests() {
@@ -102,10 +113,10 @@ final class RangeCheckpoints {
      *
      * @param goOn called on the loop when the state may change again
      */
-    void save(Slices slices, Moment moment, Map<Long, RowDigest> digests, Runnable goOn) {
+    void save(Slices slices, Moment moment, Map<Long, RowDigest> digests, Pool.Priority priority, Runnable goOn) {
         Manifest next = new Manifest(new SavedRange(run, moment), definitions, slices.neededBytes(), digests);
         boolean first = saves++ == 0;
-        if (env.disk().freeBytes() <= next.heapBytes() + DISK_RESERVE_BYTES) {
+        if (!checkpoints.hasRoomFor(next.heapBytes())) {
             if (first) {
                 LOG.warn("Run {} goes on without checkpoints while its disk is nearly full", run.id());
             }
@@ -135,6 +146,7 @@ final class RangeCheckpoints {
                         checkpoints.discard(id);
                     }
                 },
+                priority,
                 goOn);
     }
 

@@ -17,6 +17,7 @@ import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.SourceChanges;
+import io.freshet.worker.checkpoint.Borrower;
 import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,6 @@ final class RangeTask implements Refresh.Ending {
     private final Env loop;
     private final SourceChanges logs;
     private final Runnable onChange;
-    private final Run run;
     private final KeyRange range;
     private final RangeMemory memory;
     private final Checkpoints saved;
@@ -42,7 +42,13 @@ final class RangeTask implements Refresh.Ending {
     private volatile long computed;
     private volatile @Nullable OperatorMeter operators;
     private volatile boolean stopping;
+
+    /** A copy learns its start only when it has its checkpoint. */
+    private Run run;
+
+    private @Nullable Borrower borrower;
     private @Nullable Refresh refresh;
+    private Work.@Nullable Standing standing;
 
     /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
     RangeTask(
@@ -62,13 +68,7 @@ final class RangeTask implements Refresh.Ending {
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
         this.loop = worker.fork("group-" + run.group() + "-range-" + index);
-        loop.execute(() -> {
-            try {
-                start(new RangeCheckpoints(loop, saved, build));
-            } catch (RangeCheckpoints.Unusable e) {
-                lostCheckpoint(e);
-            }
-        });
+        loop.execute(() -> begin(build));
     }
 
     RangeReport report() {
@@ -90,10 +90,11 @@ final class RangeTask implements Refresh.Ending {
         return computed;
     }
 
-    void setStanding(Work.Standing standing) {
+    void setStanding(Work.Standing next) {
         loop.execute(() -> {
+            standing = next;
             if (refresh != null) {
-                refresh.setStanding(standing);
+                refresh.setStanding(next);
             }
         });
     }
@@ -105,6 +106,29 @@ final class RangeTask implements Refresh.Ending {
             closeRefresh();
             loop.close();
         });
+    }
+
+    /** A copy that can't be had costs only time: the run is then filled like any other. */
+    private void begin(Work.Build build) {
+        Run.Origin origin = run.origin();
+        if (origin == null) {
+            start(build);
+            return;
+        }
+        borrower = new Borrower(
+                loop, saved, run, origin, copy -> start(new Work.Build(copy, build.definitions())), reason -> {
+                    LOG.info("Run {} is filled in place of a copy of run {}: {}", run.id(), origin.run(), reason);
+                    start(build);
+                });
+    }
+
+    private void start(Work.Build build) {
+        run = build.run();
+        try {
+            start(new RangeCheckpoints(loop, saved, build));
+        } catch (RangeCheckpoints.Unusable e) {
+            lostCheckpoint(e);
+        }
     }
 
     private void start(RangeCheckpoints checkpoints) {
@@ -128,6 +152,9 @@ final class RangeTask implements Refresh.Ending {
         refresh = new Refresh(loop, logs, run, range, views, dataflow, checkpoints, memory, this);
         operators = refresh.operators();
         refresh.start();
+        if (refresh != null && standing != null) {
+            refresh.setStanding(standing);
+        }
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
     }
@@ -235,6 +262,9 @@ final class RangeTask implements Refresh.Ending {
 
     private void closeRefresh() {
         memory.close();
+        if (borrower != null) {
+            borrower.close();
+        }
         if (refresh != null) {
             refresh.close();
             refresh = null;

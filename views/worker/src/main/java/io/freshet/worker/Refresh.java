@@ -17,6 +17,7 @@ import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.source.SourceChanges;
 import io.freshet.store.rows.RowDigest;
+import io.freshet.worker.checkpoint.Lender;
 import io.freshet.worker.exchange.Exchange;
 import io.freshet.worker.exchange.SliceOutput;
 import io.micrometer.core.instrument.Counter;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * lockstep with any other ranges, and hands the output to range 0. It never waits for the stores: the next step is read and
  * computed while the last is applied.
  */
-final class Refresh implements StepInput.Listener, Exchange.Listener {
+final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Origin {
     /** A step with more input than this gives way to the others. */
     private static final int BULK_BYTES = 2 << 20;
 
@@ -85,6 +86,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
     private final Counter leasedSteps;
     private final RangeCheckpoints checkpoints;
     private final CheckpointPace pace;
+    private final @Nullable Lender lender;
     private final DroppedViews dropped;
     /** The versions after which the state is to be saved. */
     private final LongSet saveAt = new LongOpenHashSet();
@@ -143,15 +145,35 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
         if (lead != null) {
             checkpoints.digests().ifPresent(lead::resume);
         }
+        this.lender = range.count() == 1 ? checkpoints.lend(this) : null;
+        checkpoints.loadedBytes().ifPresent(bytes -> {
+            pace.paused();
+            pace.wentOn(bytes);
+        });
     }
 
     void start() {
         checkpoints.load(slices, memory, then(() -> state = State.READING));
     }
 
-    /** The seq of the last moment computed. */
-    long computed() {
+    @Override
+    public long computed() {
         return computed;
+    }
+
+    @Override
+    public long stored() {
+        return lead == null ? 0 : lead.storeVersion();
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        pace.request();
+    }
+
+    @Override
+    public boolean isCheckpointRequested() {
+        return pace.isRequested();
     }
 
     RangeReport report() {
@@ -216,6 +238,9 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
         slices.close();
         gate.close();
         exchange.close();
+        if (lender != null) {
+            lender.close();
+        }
         if (lead != null) {
             lead.close();
         }
@@ -378,7 +403,11 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
 
     private boolean tidy() {
         if (slices.isUntidy()) {
-            slices.tidy(Pool.Priority.SPARE, then(() -> state = State.READING));
+            if (idle) {
+                slices.tidyWidely(then(() -> state = State.READING));
+            } else {
+                slices.tidy(Pool.Priority.SPARE, then(() -> state = State.READING));
+            }
             return true;
         }
         if (computed > 0) {
@@ -454,10 +483,16 @@ final class Refresh implements StepInput.Listener, Exchange.Listener {
         if (digests != null && saveAt.remove(computed)) {
             digestsToSave = null;
             pace.paused();
-            checkpoints.save(slices, step, digests, then(() -> {
-                pace.wentOn(slices.neededBytes());
+            long bytes = slices.neededBytes();
+            Runnable goOn = then(() -> {
+                pace.wentOn(bytes);
                 state = State.READING;
-            }));
+            });
+            if (lender != null && pace.isTooLong(bytes, leased)) {
+                goOn.run();
+            } else {
+                checkpoints.save(slices, step, digests, leased ? Pool.Priority.PROMPT : Pool.Priority.BULK, goOn);
+            }
         }
         return false;
     }

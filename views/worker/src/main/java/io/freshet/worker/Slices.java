@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Slices {
     private static final int PIECE_BYTES = 1 << 20;
+    private static final int WIDE_TIDYING_ROUNDS = 16;
 
     private final Env env;
     private final KeyRange range;
@@ -207,9 +208,21 @@ final class Slices {
         run(place -> slices.get(place).dataflow.tidy(), 0, priority, done);
     }
 
+    /** The same for longer, and on every thread, for when no step is waiting. */
+    void tidyWidely(Runnable done) {
+        forEach(
+                (dataflow, _) -> {
+                    for (int round = 0; round < WIDE_TIDYING_ROUNDS && dataflow.isUntidy(); round++) {
+                        dataflow.tidy();
+                    }
+                },
+                Priority.BULK,
+                done);
+    }
+
     /** Does long work on every slice's dataflow, which is given with its place in the range. */
-    void forEach(ObjIntConsumer<RangeDataflow> work, Runnable done) {
-        run(place -> work.accept(slices.get(place).dataflow, place), (long) count * PIECE_BYTES, Priority.BULK, done);
+    void forEach(ObjIntConsumer<RangeDataflow> work, Priority priority, Runnable done) {
+        run(place -> work.accept(slices.get(place).dataflow, place), (long) count * PIECE_BYTES, priority, done);
     }
 
     /** Gives up on these views before the next stage. It may be called during a job. */

@@ -154,6 +154,9 @@ final class Clients implements Node {
     }
 
     private void changeViews() {
+        if (!scenario.changesViews) {
+            return;
+        }
         ViewDef view = anyView();
         List<ViewKind> kinds = List.of(ViewKind.values());
         List<CatalogChange> changes = view != null && !scenario.isPermanent(view)

@@ -79,6 +79,9 @@ final class Scenario {
     final List<Subscriber> subscribers = new ArrayList<>();
     boolean loaded;
 
+    /** Whether the load creates and drops views too, which has their groups built again. */
+    boolean changesViews = true;
+
     Consumer<Clients> moreClients = _ -> {};
 
     /** Whether faults may keep a subscriber away for longer than a moving view's two shards overlap. */

@@ -383,8 +383,9 @@ public final class Planner {
             } else if (move.to().isEmpty()) {
                 stopped.add(old.id());
             } else {
-                started.add(factory.place(
-                        group.id(), group.views(), latest, move.to(), group.isPrimary(move.member()), old.id()));
+                Run next = factory.place(
+                        group.id(), group.views(), latest, move.to(), group.isPrimary(move.member()), old.id());
+                started.add(move.reason().keepsPlan() ? factory.asCopy(next, group.runs(RunHealth::isReady)) : next);
             }
         }
 

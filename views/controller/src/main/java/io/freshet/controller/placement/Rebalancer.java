@@ -41,6 +41,11 @@ final class Rebalancer {
             this.description = description;
         }
 
+        /** Whether the run is as it should be, and only in the wrong place. */
+        boolean keepsPlan() {
+            return this == DRAIN || this == OVERLAP || this == IMBALANCE;
+        }
+
         @Override
         public String toString() {
             return description;

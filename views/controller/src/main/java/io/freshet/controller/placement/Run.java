@@ -2,6 +2,8 @@ package io.freshet.controller.placement;
 
 import io.freshet.controller.load.HotKey;
 import io.freshet.core.Moment;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaces the run of its group that stops once this one can take its place, or {@link #NONE}
  * @param resumes the run whose checkpoint at {@code start} takes the place of a snapshot; null if it is filled
  * @param sliceCount for {@link #slices}; null in a run that an earlier release placed
+ * @param origin the run whose state it starts from a copy of, if that can be had, in place of the snapshot
  */
 public record Run(
         long id,
@@ -32,7 +35,11 @@ public record Run(
         boolean primary,
         long replaces,
         @Nullable Long resumes,
-        @Nullable Integer sliceCount) {
+        @Nullable Integer sliceCount,
+        @Nullable Origin origin) {
+    /** A run of one key range, and its worker. */
+    public record Origin(long run, String worker) {}
+
     /** The id of no run. */
     public static final long NONE = 0;
 
@@ -47,7 +54,38 @@ public record Run(
 
     /** A run of the same dataflow that goes on from this one's checkpoint, on later lives of its workers. */
     Run resumedAt(Moment checkpoint, long newId, List<WorkerId> lives) {
-        return new Run(newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id, sliceCount);
+        return new Run(newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id, sliceCount, null);
+    }
+
+    /** This run with another's dataflow, to start as its copy. Each must have one key range. */
+    Run copying(Run other) {
+        Origin from = new Origin(other.id, other.workers.getFirst().name());
+        return new Run(
+                id,
+                group,
+                other.views,
+                workers,
+                start,
+                other.tableRows,
+                other.hotKeys,
+                primary,
+                replaces,
+                null,
+                other.sliceCount,
+                from);
+    }
+
+    /** This run as its worker sees it, once it has made its origin's checkpoint at this moment its own. */
+    public Run startingAt(Moment checkpoint) {
+        return new Run(
+                id, group, views, workers, checkpoint, tableRows, hotKeys, primary, replaces, id, sliceCount, null);
+    }
+
+    /** A smaller run is soon filled again. */
+    public boolean takesCheckpoints(ClusterConfig config) {
+        long rows = tableRows.values().stream().mapToLong(Long::longValue).sum();
+        return config.get(ClusterSetting.WORKER_CHECKPOINT_INTERVAL).isPositive()
+                && rows >= config.get(ClusterSetting.WORKER_CHECKPOINT_ROWS);
     }
 
     public List<String> workerNames() {

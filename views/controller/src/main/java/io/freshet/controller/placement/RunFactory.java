@@ -8,6 +8,7 @@ import io.freshet.controller.placement.Group.Member;
 import io.freshet.core.Moment;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sizes new runs and finds them workers, knowing what all the others weigh. It serves one round of planning. */
 final class RunFactory {
@@ -95,7 +97,8 @@ final class RunFactory {
                     List<Seat> seats =
                             seating.choose(ranges, weight, primary, footprint(runs), copies - runs.size() - 1);
                     if (!seats.isEmpty()) {
-                        runs.add(place(shortage.group(), shortage.views(), shortage.start(), seats, primary, Run.NONE));
+                        Run run = place(shortage.group(), shortage.views(), shortage.start(), seats, primary, Run.NONE);
+                        runs.add(asCopy(run, runs));
                         started.add(runs.getLast());
                     }
                 }
@@ -123,7 +126,35 @@ final class RunFactory {
                 primary,
                 replaces,
                 null,
-                sizing.slices(group, seats));
+                sizing.slices(group, seats),
+                null);
+    }
+
+    /** The run as a copy of one of these others of its group, if any will do. One that readers don't wait for is best. */
+    Run asCopy(Run run, List<Run> others) {
+        Map<Long, RunHealth> healths = new HashMap<>();
+        situation.groups().stream()
+                .filter(group -> group.id() == run.group())
+                .forEach(group -> group.members()
+                        .forEach(member -> healths.put(member.run().id(), member.health())));
+        // Only a fill gives the views to a new shard.
+        if (run.workers().size() > 1 || situation.config().shardMap().phase() == ShardMap.Phase.COPYING) {
+            return run;
+        }
+        return others.stream()
+                .filter(other -> canBeCopied(other, healths.get(other.id()), run.views()))
+                .min(Comparator.comparing(other -> healths.containsKey(other.id())
+                        && healths.get(other.id()).leased()))
+                .map(run::copying)
+                .orElse(run);
+    }
+
+    /** A run that is itself on its way from a checkpoint may have far to go, or be about to fail. */
+    private boolean canBeCopied(Run run, @Nullable RunHealth health, List<Long> views) {
+        return run.workers().size() == 1
+                && run.takesCheckpoints(situation.config())
+                && Set.copyOf(run.views()).equals(Set.copyOf(views))
+                && ((health != null && health.isReady()) || (run.resumes() == null && run.origin() == null));
     }
 
     /** Adds a run to its workers' load or, with a {@code sign} of -1, takes it off. */

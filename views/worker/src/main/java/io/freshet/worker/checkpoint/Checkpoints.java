@@ -10,6 +10,7 @@ import io.freshet.dataflow.state.Tape;
 import io.freshet.runtime.ThisBuild;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,7 +26,10 @@ public final class Checkpoints {
     private static final String FOLDER = "checkpoints";
     private static final String MANIFEST = "manifest";
     private static final String PAGES = "pages";
-    private static final Codec<Manifest> MANIFESTS = Codec.of(Manifest.class);
+    static final Codec<Manifest> MANIFESTS = Codec.of(Manifest.class);
+
+    /** Other nodes may share the disk, and their logs can't wait. */
+    private static final long DISK_RESERVE_BYTES = 2L << 30;
 
     private final Disk disk;
     private final Map<SavedRange.Id, Manifest> finished = new LinkedHashMap<>();
@@ -53,6 +57,38 @@ public final class Checkpoints {
 
     public synchronized Optional<Manifest> find(SavedRange.Id id) {
         return Optional.ofNullable(finished.get(id));
+    }
+
+    public boolean hasRoomFor(long bytes) {
+        return disk.freeBytes() > bytes + DISK_RESERVE_BYTES;
+    }
+
+    synchronized Optional<Manifest> newestOf(long run) {
+        return ofRun(run).stream().findFirst().flatMap(saved -> find(saved.id()));
+    }
+
+    /** Opens all but its manifest, by their names within it. They can be read even once it has been discarded. */
+    Map<String, DiskFile> openFiles(SavedRange.Id id) {
+        Map<String, DiskFile> files = new LinkedHashMap<>();
+        try {
+            for (String path : pathsOf(id)) {
+                if (!path.endsWith(MANIFEST)) {
+                    files.put(path.substring(prefix(id).length()), disk.open(path));
+                }
+            }
+            if (find(id).isEmpty()) {
+                throw new DiskException("its checkpoint has gone", null);
+            }
+            return files;
+        } catch (DiskException e) {
+            files.values().forEach(DiskFile::close);
+            throw e;
+        }
+    }
+
+    /** Makes a copy of what {@link #openFiles} gave elsewhere part of a checkpoint here. After the last, {@link #finish} or {@link #discard} them. */
+    void adopt(SavedRange.Id id, String name, ScratchFile file) {
+        disk.saveFile(file, prefix(id) + name);
     }
 
     /** Writes one slice's state, which must stand still meanwhile. After the last, {@link #finish} or {@link #discard} them. */
@@ -115,9 +151,7 @@ public final class Checkpoints {
     public void discard(SavedRange.Id id) {
         forget(id);
         try {
-            disk.deleteAll(disk.list(FOLDER).stream()
-                    .map(name -> FOLDER + "/" + name)
-                    .filter(path -> path.startsWith(prefix(id)))
+            disk.deleteAll(pathsOf(id).stream()
                     .sorted(Comparator.comparing(path -> !path.endsWith(MANIFEST)))
                     .toList());
         } catch (DiskException e) {
@@ -158,6 +192,13 @@ public final class Checkpoints {
         } catch (DiskException e) {
             LOG.info("Dropping a checkpoint: {}", e.getMessage());
         }
+    }
+
+    private List<String> pathsOf(SavedRange.Id id) {
+        return disk.list(FOLDER).stream()
+                .map(name -> FOLDER + "/" + name)
+                .filter(path -> path.startsWith(prefix(id)))
+                .toList();
     }
 
     private static String prefix(SavedRange.Id id) {
