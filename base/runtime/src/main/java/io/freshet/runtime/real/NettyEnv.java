@@ -49,6 +49,10 @@ public final class NettyEnv implements Env {
     private volatile LongSupplier turnSpacing = () -> 0;
 
     NettyEnv(Host host, String name) {
+        this(host, name, false);
+    }
+
+    private NettyEnv(Host host, String name, boolean isForked) {
         this.host = host;
         DefaultThreadFactory threads = new DefaultThreadFactory(host.self.name() + "/" + name, true);
         this.loop = new MultiThreadIoEventLoopGroup(
@@ -59,7 +63,8 @@ public final class NettyEnv implements Env {
                 .next();
         this.network = new NettyNetwork(this, host);
         host.loops.add(this);
-        if (host.self.role() != Role.TOOL) {
+        // Hundreds of workers may only stand by, so theirs are watched from the loops that they fork for work.
+        if (host.self.role() != Role.TOOL && (host.self.role() != Role.WORKER || isForked)) {
             execute(new StallWatch(this));
         }
     }
@@ -167,7 +172,7 @@ public final class NettyEnv implements Env {
 
     @Override
     public NettyEnv fork(String name) {
-        return new NettyEnv(host, name);
+        return new NettyEnv(host, name, true);
     }
 
     /** Unlike most methods, this may be called from any thread. */
