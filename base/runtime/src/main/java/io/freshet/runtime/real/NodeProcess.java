@@ -82,6 +82,7 @@ public final class NodeProcess implements AutoCloseable {
         door.execute(() -> MembershipRelay.join(door));
         door.execute(() -> WallClock.serve(door));
         door.execute(() -> HeapWatch.start(door));
+        door.execute(() -> MarkingPace.start(host.offloaded));
         main.execute(() -> admin.setNode(program.apply(main)));
         return process;
     }

@@ -121,10 +121,9 @@ final class JvmOptions {
                 "-XX:GCTimeRatio=" + (isSmall ? 1 : 4),
                 "-XX:MinHeapFreeRatio=5",
                 "-XX:MaxHeapFreeRatio=20",
-                // It would start fewer cycles, which was not measured, but leave the garbage of a fill until the
-                // heap is nearly full. Turn it on in java_options where memory is to spare.
-                // See journal/collectors-and-compilers.md.
+                // With these two, the node's MarkingPace decides when the old generation is collected.
                 "-XX:-G1UseAdaptiveIHOP",
+                "-XX:InitiatingHeapOccupancyPercent=100",
                 "-XX:ParallelGCThreads=" + Math.min(isSmall ? 2 : 4, machine.cores()),
                 "-XX:ConcGCThreads=1",
                 isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages"));

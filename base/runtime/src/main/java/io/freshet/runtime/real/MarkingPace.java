@@ -1,0 +1,103 @@
+package io.freshet.runtime.real;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.concurrent.Executor;
+import javax.management.NotificationEmitter;
+
+/**
+ * Starts G1's marking by how much the old generation has grown. G1 goes by how full the heap is, so it marks without a break in
+ * one that is kept near the size of its contents. {@code journal/memory-plan.md} has the measurements.
+ */
+final class MarkingPace {
+    /** What the launcher sets to leave the choice to this class. */
+    private static final String THRESHOLD = "InitiatingHeapOccupancyPercent";
+
+    private static final String NEVER = "100";
+
+    /** G1's own threshold, which here is of the most that the heap may have. */
+    private static final double CROWDED = 0.45;
+
+    private static final double GROWTH = 0.15;
+    private static final long LEAST_GROWTH_BYTES = 16 << 20;
+
+    /** What has died where nothing grows is found too, in this part of the time. */
+    private static final int TIME_PER_MARKING_TIME = 30;
+
+    private static final long LEAST_REST_NANOS = 10_000_000_000L;
+
+    /** One prepares them, and the news of an earlier one may come late. */
+    private static final int COLLECTIONS_BEFORE_MIXED = 2;
+
+    private final long crowdedBytes;
+    private long leastBytes;
+    private long lastBytesAfterMixed;
+    private long collections;
+    private long beganNanos;
+    private long restUntil;
+    private boolean isMarking;
+
+    MarkingPace(long maxBytes, long nowNanos) {
+        this.crowdedBytes = (long) (CROWDED * maxBytes);
+        this.restUntil = nowNanos + LEAST_REST_NANOS;
+    }
+
+    /** Does nothing unless the JVM's own threshold is off. The executor's thread waits for each cycle. */
+    static void start(Executor executor) {
+        MemoryPoolMXBean old = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("G1 Old Gen"))
+                .findAny()
+                .orElse(null);
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        if (old == null || !jvm.getVMOption(THRESHOLD).getValue().equals(NEVER)) {
+            return;
+        }
+        MarkingPace pace = new MarkingPace(Runtime.getRuntime().maxMemory(), System.nanoTime());
+        Runnable mark = () -> {
+            System.gc();
+            pace.ended(old.getUsage().getUsed(), System.nanoTime());
+        };
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            if (collector.getName().equals("G1 Young Generation") && collector instanceof NotificationEmitter news) {
+                news.addNotificationListener(
+                        (_, _) -> {
+                            if (pace.begins(old.getUsage().getUsed(), old.getCollectionUsage().getUsed(), System.nanoTime())) {
+                                executor.execute(mark);
+                            }
+                        },
+                        null,
+                        null);
+            }
+        }
+    }
+
+    /**
+     * Hears of a collection, and says whether to mark now. A cycle's garbage goes in the mixed collections that follow it, which
+     * another cycle would call off.
+     *
+     * @param bytesAfterMixed what the last collection that took in old regions left of them
+     */
+    synchronized boolean begins(long oldBytes, long bytesAfterMixed, long nowNanos) {
+        boolean isReclaiming = ++collections <= COLLECTIONS_BEFORE_MIXED || bytesAfterMixed != lastBytesAfterMixed;
+        lastBytesAfterMixed = bytesAfterMixed;
+        leastBytes = Math.min(leastBytes, oldBytes);
+        boolean isDue = oldBytes - leastBytes > Math.max(LEAST_GROWTH_BYTES, GROWTH * leastBytes)
+                || oldBytes > crowdedBytes
+                || nowNanos - restUntil > 0;
+        if (isMarking || isReclaiming || !isDue) {
+            return false;
+        }
+        isMarking = true;
+        beganNanos = nowNanos;
+        return true;
+    }
+
+    synchronized void ended(long oldBytes, long nowNanos) {
+        isMarking = false;
+        collections = 0;
+        leastBytes = oldBytes;
+        restUntil = nowNanos + Math.max(LEAST_REST_NANOS, TIME_PER_MARKING_TIME * (nowNanos - beganNanos));
+    }
+}
