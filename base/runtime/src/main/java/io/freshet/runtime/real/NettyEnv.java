@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.runtime.Timer;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -41,6 +43,7 @@ public final class NettyEnv implements Env {
 
     private final Host host;
     private final EventLoop loop;
+    private final SpacedTurns turns;
     private final NettyNetwork network;
     private final RandomGenerator random = new SplittableRandom(Handshake.randomLong());
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -55,12 +58,13 @@ public final class NettyEnv implements Env {
     private NettyEnv(Host host, String name, boolean isForked) {
         this.host = host;
         DefaultThreadFactory threads = new DefaultThreadFactory(host.self.name() + "/" + name, true);
-        this.loop = new MultiThreadIoEventLoopGroup(
-                        1,
-                        threads,
-                        executor -> new SpacedTurns(
-                                Sockets.ioHandler().newHandler(executor), () -> turnSpacing.getAsLong()))
+        AtomicReference<SpacedTurns> made = new AtomicReference<>();
+        this.loop = new MultiThreadIoEventLoopGroup(1, threads, executor -> {
+                    made.set(new SpacedTurns(Sockets.ioHandler().newHandler(executor), () -> turnSpacing.getAsLong()));
+                    return made.get();
+                })
                 .next();
+        this.turns = Check.notNull(made.get(), "the loop's handler");
         this.network = new NettyNetwork(this, host);
         host.loops.add(this);
         // Hundreds of workers may only stand by, so theirs are watched from the loops that they fork for work.
@@ -86,6 +90,11 @@ public final class NettyEnv implements Env {
     /** Has the loop look at its sockets no oftener than this says, in nanoseconds. It is asked on the loop, in every turn. */
     public void spaceTurns(LongSupplier nanos) {
         turnSpacing = nanos;
+    }
+
+    /** A clock that runs while the loop has work, whether it has a core or waits for one. Ask on the loop. */
+    public long busyNanos() {
+        return System.nanoTime() - turns.idleNanos();
     }
 
     @Override

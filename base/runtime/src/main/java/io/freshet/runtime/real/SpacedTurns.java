@@ -21,14 +21,27 @@ final class SpacedTurns implements IoHandler {
     private final LongSupplier spacingNanos;
     private volatile @Nullable Thread pausing;
     private long lookedAt = System.nanoTime();
+    private long idleNanos;
 
     SpacedTurns(IoHandler sockets, LongSupplier spacingNanos) {
         this.sockets = sockets;
         this.spacingNanos = spacingNanos;
     }
 
+    /** For how long the loop has had nothing to do, or has paused. Ask on the loop. */
+    long idleNanos() {
+        return idleNanos;
+    }
+
     @Override
     public int run(IoHandlerContext context) {
+        long start = System.nanoTime();
+        int handled = turn(new Timed(context));
+        idleNanos += System.nanoTime() - start;
+        return handled;
+    }
+
+    private int turn(IoHandlerContext context) {
         long spacing = spacingNanos.getAsLong();
         if (spacing >= LEAST_PAUSE_NANOS) {
             long pause = lookedAt + spacing - System.nanoTime();
@@ -78,5 +91,39 @@ final class SpacedTurns implements IoHandler {
     @Override
     public boolean isCompatible(Class<? extends IoHandle> handleType) {
         return sockets.isCompatible(handleType);
+    }
+
+    /** Hears how much of a turn went to the sockets that were ready. */
+    private final class Timed implements IoHandlerContext {
+        private final IoHandlerContext loop;
+
+        Timed(IoHandlerContext loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public boolean canBlock() {
+            return loop.canBlock();
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            return loop.delayNanos(nowNanos);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return loop.deadlineNanos();
+        }
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return true;
+        }
+
+        @Override
+        public void reportActiveIoTime(long nanos) {
+            idleNanos -= nanos;
+        }
     }
 }

@@ -128,8 +128,8 @@ final class JvmOptions {
                 "-XX:ConcGCThreads=1",
                 isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages"));
         if (role != Role.WORKER) {
-            // RocksMaps relies on this to free the files of dropped maps.
-            options.add("-XX:MaxTenuringThreshold=2");
+            // What outlasts one collection is data or history, and is copied once. RocksMaps relies on this to free the files of dropped maps.
+            options.add("-XX:MaxTenuringThreshold=0");
         }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each

@@ -2,9 +2,10 @@ package io.freshet.gateway.session;
 
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.real.NettyEnv;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The loops that serve frequent writers, or frequent readers, apart from subscribers. Only as many are used as the load needs,
@@ -23,22 +24,24 @@ public final class RequestLoops {
 
     private final List<SqlServer> servers;
 
-    /** Each loop's processor time, as it last told. */
-    private final AtomicLongArray cpuNanos;
+    /** What each loop's busy clock read last, or 0. Only that loop uses its place. */
+    private final long[] readings;
+
+    /** How long the loops have had work since they were last judged. Their CPU time would miss the wait for a core. */
+    private final AtomicLong busyNanos = new AtomicLong();
 
     private volatile int used = 1;
-    private long judgedCpuNanos;
     private long judgedAt;
     private int roomyPeriods;
 
     /** Starts to watch the servers' load, from {@code env}. */
     public RequestLoops(Env env, List<SqlServer> servers) {
         this.servers = List.copyOf(servers);
-        this.cpuNanos = new AtomicLongArray(servers.size());
+        this.readings = new long[servers.size()];
         this.judgedAt = env.nanoTime();
         env.every(PERIOD, () -> {
             judge(env.nanoTime());
-            askForCpu();
+            askForReadings();
         });
     }
 
@@ -55,21 +58,20 @@ public final class RequestLoops {
         return servers.get(Math.floorMod(session, used));
     }
 
-    private void askForCpu() {
+    private void askForReadings() {
         for (int i = 0; i < used; i++) {
             int index = i;
-            Env loop = servers.get(index).cluster().env();
-            loop.execute(() -> cpuNanos.set(index, loop.cpuNanos()));
+            NettyEnv loop = (NettyEnv) servers.get(index).cluster().env();
+            loop.execute(() -> {
+                long reading = loop.busyNanos();
+                busyNanos.addAndGet(readings[index] == 0 ? 0 : reading - readings[index]);
+                readings[index] = reading;
+            });
         }
     }
 
     private void judge(long now) {
-        long total = 0;
-        for (int i = 0; i < cpuNanos.length(); i++) {
-            total += cpuNanos.get(i);
-        }
-        double cores = (double) (total - judgedCpuNanos) / Math.max(PERIOD.toNanos(), now - judgedAt);
-        judgedCpuNanos = total;
+        double cores = (double) busyNanos.getAndSet(0) / Math.max(PERIOD.toNanos(), now - judgedAt);
         judgedAt = now;
         roomyPeriods = cores < ROOMY_SHARE * (used - 1) ? roomyPeriods + 1 : 0;
         int loops = used;
