@@ -32,6 +32,7 @@ public final class Ticks {
     private double freeRequests;
 
     private double lastRequests;
+    private boolean wasLow;
     private int windows;
     private long restNanos = FIRST_REST_NANOS;
     private long restUntil;
@@ -54,7 +55,7 @@ public final class Ticks {
         long elapsed = nowNanos - windowStart;
         if (elapsed >= SHORT_WINDOW_NANOS) {
             double perWindow = (double) requests * WINDOW_NANOS / elapsed;
-            if (elapsed >= WINDOW_NANOS || perWindow < freeRequests / 2) {
+            if (elapsed >= WINDOW_NANOS || (perWindow < freeRequests / 2 && !mayBeHeldUp())) {
                 freeRequests = freeRequests == 0 ? tryTicks(nowNanos, perWindow) : judgeTicks(nowNanos, perWindow);
                 lastRequests = perWindow;
                 windowStart = nowNanos;
@@ -65,9 +66,19 @@ public final class Ticks {
         return freeRequests == 0 ? 0 : tickNanos;
     }
 
+    /** Whether a fall in the rate may be a pause of the answers, for which the next window will make up. */
+    private boolean mayBeHeldUp() {
+        return windows >= WINDOWS_OF_PROOF && !wasLow && (requests == 0 || hasManyClients());
+    }
+
+    private boolean hasManyClients() {
+        return changesOfClient > requests / 4;
+    }
+
     private double tryTicks(long nowNanos, double perWindow) {
         windows = 0;
-        boolean wouldShare = perWindow * tickNanos / WINDOW_NANOS >= 2 && changesOfClient > requests / 4;
+        wasLow = false;
+        boolean wouldShare = perWindow * tickNanos / WINDOW_NANOS >= 2 && hasManyClients();
         // The rate after a stall is no measure of what is to come.
         boolean isSteady = Math.abs(perWindow - lastRequests) <= (1 - KEPT_SHARE) * perWindow + chance(perWindow);
         return wouldShare && isSteady && nowNanos - restUntil >= 0 ? perWindow : 0;
@@ -75,7 +86,11 @@ public final class Ticks {
 
     private double judgeTicks(long nowNanos, double perWindow) {
         double chance = chance(freeRequests);
-        if (perWindow < Math.max(freeRequests / 2, KEPT_SHARE * freeRequests - chance)) {
+        boolean isLow = perWindow < Math.max(freeRequests / 2, KEPT_SHARE * freeRequests - chance);
+        boolean isExcused = perWindow >= freeRequests / 2 && mayBeHeldUp();
+        boolean makesUp = wasLow;
+        wasLow = isLow;
+        if (isLow && !isExcused) {
             // A rate that held up at first has fallen for some other reason.
             if (windows == 0) {
                 restUntil = nowNanos + restNanos;
@@ -87,7 +102,7 @@ public final class Ticks {
             restNanos = FIRST_REST_NANOS;
         }
         // New clients may be of the other kind.
-        boolean hasGrown = perWindow > 1.25 * freeRequests + chance;
+        boolean hasGrown = perWindow > 1.25 * freeRequests + chance && !makesUp;
         return hasGrown || windows == WINDOWS_PER_TRIAL ? 0 : freeRequests;
     }
 

@@ -22,6 +22,19 @@ class TicksTest {
         assertThat(shareInTicks(60, 100, poisson(perSecond))).isGreaterThan(0.9);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 40_000})
+    void ticksOutlastTheCollectorsPauses(int perSecond) {
+        LongUnaryOperator arrivals = poisson(perSecond);
+        long[] due = {0};
+        LongUnaryOperator answers = tick -> {
+            due[0] += arrivals.applyAsLong(tick);
+            long pauseLeft = 40_000_000 - due[0] % 330_000_000;
+            return Math.max(0, due[0] + Math.max(0, pauseLeft) - now);
+        };
+        assertThat(shareInTicks(60, 100, answers)).isGreaterThan(0.9);
+    }
+
     @Test
     void notIfTheyAreTooFewToShareOne() {
         assertThat(shareInTicks(60, 100, poisson(100))).isZero();

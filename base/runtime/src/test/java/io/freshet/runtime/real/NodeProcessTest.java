@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -327,6 +328,21 @@ class NodeProcessTest {
     }
 
     /** Starts a node that echoes on a second loop, and returns its first. */
+    @Test
+    void aLoopIsBusyWhileItIsKeptFromItsCoreAndNotWhileItIsIdle() throws Exception {
+        NettyEnv loop = (NettyEnv) tool(config);
+        long began = System.nanoTime();
+        long first = on(loop, loop::busyNanos);
+        long held = on(loop, () -> {
+            long start = System.nanoTime();
+            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+            return System.nanoTime() - start;
+        });
+        Thread.sleep(600);
+        long busy = on(loop, loop::busyNanos) - first;
+        assertThat(busy).isBetween(held, System.nanoTime() - began - Duration.ofMillis(300).toNanos());
+    }
+
     private Env start(String name) throws IOException {
         CompletableFuture<Env> serving = new CompletableFuture<>();
         started.add(NodeProcess.start(
