@@ -63,7 +63,10 @@ final class MarkingPace {
             if (collector.getName().equals("G1 Young Generation") && collector instanceof NotificationEmitter news) {
                 news.addNotificationListener(
                         (_, _) -> {
-                            if (pace.begins(old.getUsage().getUsed(), old.getCollectionUsage().getUsed(), System.nanoTime())) {
+                            if (pace.begins(
+                                    old.getUsage().getUsed(),
+                                    old.getCollectionUsage().getUsed(),
+                                    System.nanoTime())) {
                                 executor.execute(mark);
                             }
                         },

@@ -340,7 +340,9 @@ class NodeProcessTest {
         });
         Thread.sleep(600);
         long busy = on(loop, loop::busyNanos) - first;
-        assertThat(busy).isBetween(held, System.nanoTime() - began - Duration.ofMillis(300).toNanos());
+        assertThat(busy)
+                .isBetween(
+                        held, System.nanoTime() - began - Duration.ofMillis(300).toNanos());
     }
 
     private Env start(String name) throws IOException {

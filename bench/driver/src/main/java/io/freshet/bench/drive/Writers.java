@@ -1,5 +1,6 @@
 package io.freshet.bench.drive;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.freshet.bench.data.Column;
 import io.freshet.bench.data.Format;
 import io.freshet.bench.data.Source;
@@ -21,6 +22,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -46,8 +48,11 @@ public final class Writers implements AutoCloseable {
     /** There are connections enough for every commit to take this long before any has to queue. */
     private static final double ROOM_SECONDS = 0.1;
 
-    /** With 12,000 subscribers, this stays under the common limit of open files. */
-    private static final int MAX_CONNECTIONS = 4000;
+    /** With 12,000 subscribers, this stays under the common limit of open files. A process that may open more has more. */
+    private static final int USUAL_CONNECTIONS = 4000;
+
+    /** The files that are left for subscribers, readers and the rest. */
+    private static final int OTHER_FILES = 13_000;
 
     /** Unfinished commits lock their rows. With many more, the search for idle rows would be all that the loops did. */
     private static final int MAX_UNFINISHED = 50_000;
@@ -199,6 +204,12 @@ public final class Writers implements AutoCloseable {
         loops.close();
     }
 
+    private static double mostConnections() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? (double) Math.max(USUAL_CONNECTIONS, system.getMaxFileDescriptorCount() - OTHER_FILES)
+                : USUAL_CONNECTIONS;
+    }
+
     private static long reportedPosition(PgConnection connection, Source source) {
         String lastCommit = connection.parameter(LAST_COMMIT);
         int colon = lastCommit.indexOf(':');
@@ -247,7 +258,7 @@ public final class Writers implements AutoCloseable {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
             traffic.workload().sources().forEach(source -> {
-                double wanted = Math.min(rate * ROOM_SECONDS, MAX_CONNECTIONS) * source.share();
+                double wanted = Math.min(rate * ROOM_SECONDS, mostConnections()) * source.share();
                 int size = Math.max(
                         4,
                         (int) (toPostgres ? Math.min(wanted, Primaries.MOST_CONNECTIONS) : wanted)

@@ -128,7 +128,8 @@ final class JvmOptions {
                 "-XX:ConcGCThreads=1",
                 isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages"));
         if (role != Role.WORKER) {
-            // What outlasts one collection is data or history, and is copied once. RocksMaps relies on this to free the files of dropped maps.
+            // What outlasts one collection is data or history, and is copied once. RocksMaps relies on this to free the
+            // files of dropped maps.
             options.add("-XX:MaxTenuringThreshold=0");
         }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
