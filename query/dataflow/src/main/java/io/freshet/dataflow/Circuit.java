@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import java.util.Set;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -53,6 +54,7 @@ final class Circuit {
     private record Part(Operator operator, StateStore store) {}
 
     private final KeyRange here;
+private final Set<Node> growing;
     private final List<Part> parts = new ArrayList<>();
     private final Workspace workspace;
     private final List<Stage> stages;
@@ -62,8 +64,9 @@ final class Circuit {
     private final Map<Integer, Operator> feedbacks = new HashMap<>();
     private final ClockOperator clock;
 
-    Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions) {
-        this.here = here;
+    Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions, Set<Node> growing) {
+this.here = here;
+this.growing = growing;
         this.workspace = workspace;
         this.clock = new ClockOperator(workspace.store());
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new Outbox(here.count())))
@@ -105,7 +108,13 @@ final class Circuit {
         }
     }
 
-    /** Gives a source rows that are laid out like this. */
+    /** Stops an operator that has done all its work, and frees its state. */
+void discard(Operator operator) {
+operator.stop();
+parts.stream().filter(part -> part.operator.equals(operator)).forEach(part -> part.store.discard());
+}
+
+/** Gives a source rows that are laid out like this. */
     void feed(Node source, Layout layout, RowBatch rows) {
         Operator operator = operatorOf(source);
         layout.decode(rows, chunk -> {
@@ -181,7 +190,7 @@ final class Circuit {
                         columns,
                         workspace);
             case Op.Aggregate aggregate ->
-                new AggregateOperator(aggregate, node.input().types(), columns, workspace);
+                new AggregateOperator(aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
             case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
             case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
             case Op.Threshold threshold ->
@@ -211,7 +220,7 @@ final class Circuit {
         return exchange;
     }
 
-    private Operator operatorOf(Node node) {
+    Operator operatorOf(Node node) {
         return Check.notNull(operators.get(node), "a node's operator");
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import java.util.Set;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.Allowance;
@@ -46,15 +47,19 @@ final class RunningRange implements RangeDataflow {
     private boolean isFree;
 
     RunningRange(Program program, List<Long> viewIds, KeyRange here, Limits limits) {
+this(program, new Profiler(program, viewIds), viewIds, here, limits, Set.of());
+}
+
+/** @param growing the nodes that are known never to take a row back */
+RunningRange(Program program, Profiler profiler, List<Long> viewIds, KeyRange here, Limits limits, Set<Node> growing) {
         this.program = program;
         this.viewIds = viewIds;
         this.limits = limits;
         this.store = limits.overflow() == null ? StateStore.inMemory() : StateStore.spillingTo(limits.overflow());
         this.results = new Results(store, limits.rowBytes());
         this.timesheet = new Timesheet(program.steps().size(), limits.clocks());
-        this.evictions = new Evictions(
-                new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows(), timesheet);
-        this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
+        this.evictions = new Evictions(profiler, viewIds.size(), here.count(), limits.joinRows(), timesheet);
+        this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions, growing);
         this.outboxes = circuit.stages().stream().map(Circuit.Stage::outbox).toArray(Outbox[]::new);
         store.keep(evictions::transfer);
     }
@@ -66,9 +71,13 @@ final class RunningRange implements RangeDataflow {
         feed(source.node(), layout, UpdateCollapser.collapse(changes));
     }
 
-    void keepErrorsInRows() {
-        results.keepErrorsInRows();
-    }
+    Circuit circuit() {
+return circuit;
+}
+
+Results results() {
+return results;
+}
 
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");

@@ -75,7 +75,12 @@ record Read(
     }
 
     @Override
-    public SqlState whenOutlived() {
+public boolean needsConfirmation() {
+return pinned == null;
+}
+
+@Override
+public SqlState whenOutlived() {
         return pinned == null ? SqlState.UNDEFINED_TABLE : SqlState.SERIALIZATION_FAILURE;
     }
 

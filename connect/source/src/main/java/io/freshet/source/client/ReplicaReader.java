@@ -1,5 +1,8 @@
 package io.freshet.source.client;
 
+import io.freshet.source.wire.ReadProtocol;
+import org.jspecify.annotations.Nullable;
+import io.freshet.source.Narrowing;
 import io.freshet.core.KeyRange;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
@@ -23,8 +26,8 @@ public final class ReplicaReader implements SourceReader {
     }
 
     @Override
-    public RowStream open(Selection selection) {
-        return new ReplicaStream(env, source, selection);
+    public RowStream open(Selection selection, @Nullable Narrowing narrowing) {
+return new ReplicaStream(env, source, new ReadProtocol.Select(selection, narrowing));
     }
 
     @Override

@@ -35,8 +35,12 @@ final class ReplicaStream implements SourceReader.RowStream {
     private boolean closed;
 
     ReplicaStream(Env env, String source, Selection selection) {
+this(env, source, new ReadProtocol.Select(selection));
+}
+
+ReplicaStream(Env env, String source, ReadProtocol.Select opening) {
         this.env = env;
-        this.gate = new ReplayGate(env, source, ReadProtocol.PROTOCOL, () -> new ReadProtocol.Select(selection));
+        this.gate = new ReplayGate(env, source, ReadProtocol.PROTOCOL, () -> opening);
     }
 
     /** Has the first read go to this replica. */

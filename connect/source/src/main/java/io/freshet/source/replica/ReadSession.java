@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.source.Narrowing;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
@@ -29,7 +30,11 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private final EntryReader entries;
     private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
     private @Nullable Projector projector;
-    private @Nullable ActiveRead active;
+    
+/** Only a query has one. Its work gives way to that for views. */
+private @Nullable Narrowing narrowing;
+
+private @Nullable ActiveRead active;
     private long watched = NOT_WATCHING;
     /** Whether a step is on another thread, or the next is scheduled. */
     private boolean busy;
@@ -54,7 +59,10 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     @Override
     public void onMessage(ReadProtocol.Request request) {
         switch (request) {
-            case ReadProtocol.Select select -> projector = new Projector(select.selection());
+            case ReadProtocol.Select select -> {
+projector = new Projector(select.selection());
+narrowing = select.narrowing();
+}
             case ReadProtocol.Watch watch -> {
                 watched = watch.position();
                 reportProgress();
@@ -180,7 +188,11 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             case ActiveRead.Work work
             when work.heavy() -> {
                 busy = true;
-                env.offload(work.work(), this::resume);
+                if (narrowing == null) {
+env.offload(work.work(), this::resume);
+} else {
+env.offloadBulk(work.work(), this::resume);
+}
             }
             case ActiveRead.Work work -> work.work().get().ifPresent(this::send);
         }
@@ -211,7 +223,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         Projector selected = Check.notNull(projector, "the stream's selection");
         return switch (read) {
             case ReadProtocol.ReadSnapshot snapshot ->
-                new SnapshotRead(snapshot, selected, replica.database(), replica.storage(), env.disk(), entries);
+                new SnapshotRead(snapshot, selected, NarrowedRead.of(narrowing), replica.database(), replica.storage(), env.disk(), entries);
             case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
             case ReadProtocol.ReadLog whole -> new LogRead(entries.walk(whole.range()), replica.database());
         };

@@ -50,6 +50,7 @@ final class SnapshotRead implements ActiveRead {
 
     private final long position;
     private final Projector projector;
+private final NarrowedRead narrowed;
     private final List<TableView> tables = new ArrayList<>();
     private final Long2ObjectMap<Overlay> oldRows = new Long2ObjectOpenHashMap<>();
     private final LogWalk laterChanges;
@@ -65,13 +66,13 @@ final class SnapshotRead implements ActiveRead {
 
     SnapshotRead(
             ReadProtocol.ReadSnapshot read,
-            Projector projector,
-            Database database,
+            Projector projector, NarrowedRead narrowed, Database database,
             Storage storage,
             Disk disk,
             EntryReader entries) {
         KeyRange range = projector.selection().range();
-        this.storage = storage;
+        this.narrowed = narrowed;
+this.storage = storage;
         this.disk = disk;
         this.position = read.upto();
         this.projector = projector;
@@ -87,7 +88,7 @@ final class SnapshotRead implements ActiveRead {
             anyPurged |= database.table(selected.tableId()).isPurged()
                     || (definition != null && position < definition.copiedAt());
             oldRows.computeIfAbsent(selected.tableId(), _ -> new Overlay(false));
-            tables.add(database.table(selected.tableId()).image());
+            tables.add(narrowed.imageOf(database.table(selected.tableId())));
         }
     }
 
@@ -118,7 +119,7 @@ final class SnapshotRead implements ActiveRead {
 
     private void find(Changes changes) {
         while (changes.next()) {
-            if (projector.selects(changes)) {
+            if (projector.selects(changes) && narrowed.mayWant(changes.key())) {
                 found.add(new OldRow(changes.tableId(), changes.key(), changes.newRow() != null, changes.oldRow()));
             }
         }
@@ -163,6 +164,6 @@ final class SnapshotRead implements ActiveRead {
         }
         scanned = TableView.empty();
         ReadProtocol.Read rest = table < tables.size() ? new ReadProtocol.ReadSnapshot(position, table, place) : null;
-        return new ReadProtocol.RowChunk(projector.take(), rest);
+        return new ReadProtocol.RowChunk(narrowed.passing(projector.take()), rest);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.source.Narrowing;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * terms that hold on every replica, so the rest can be asked of another.
  */
 public final class ReadProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 3, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 4, Request.class, Reply.class);
 
     /** The link on which a replica pushes its log to a process. It takes only {@link Follow}, {@link Await} and {@link Watch}. */
     public static final Protocol<Request, Reply> PUSH = Protocol.of("source-push", 1, Request.class, Reply.class);
@@ -31,7 +32,11 @@ public final class ReadProtocol {
 
     /** Sets what the link's snapshots and changes are about. */
     @Tag(1)
-    public record Select(Selection selection) implements Request {}
+    public record Select(Selection selection, @Nullable Narrowing narrowing) implements Request {
+public Select(Selection selection) {
+this(selection, null);
+}
+}
 
     /** Asks for {@link Progress} until this position has been replayed. It replaces an earlier watch. */
     @Tag(2)

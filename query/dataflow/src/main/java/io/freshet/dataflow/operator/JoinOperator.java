@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator;
 
+import java.util.List;
 import static io.freshet.dataflow.state.StateStore.NONE;
 
 import io.freshet.core.Hashing;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JoinOperator extends HoldingOperator {
     private final JoinKind kind;
+private final List<IndexOperator> indexes;
     private final RowIndex left;
     private final RowIndex right;
     private final Sieve leftSieve;
@@ -67,9 +69,18 @@ public final class JoinOperator extends HoldingOperator {
         if (kind != JoinKind.INNER) {
             rightIndex.watchKeys((keys, row) -> !isStopped() && (left.mayHave(keys.hash(row)) || isLeaving(keys, row)));
         }
-        leftIndex.listen(update -> unlessStopped(() -> leftChanged(update)));
-        rightIndex.listen(update -> unlessStopped(() -> rightChanged(update)));
-    }
+        leftIndex.listen(update -> unlessStopped(() -> leftChanged(update)), rightIndex::stopSearching);
+        rightIndex.listen(update -> unlessStopped(() -> rightChanged(update)), () -> {
+flush();
+leftIndex.stopSearching();
+});
+this.indexes = List.of(leftIndex, rightIndex);
+}
+
+/** Says that it has ended, and returns the indexes that no other join needs either. */
+public List<IndexOperator> release() {
+return indexes.stream().filter(IndexOperator::release).toList();
+}
 
     @Override
     public void accept(Chunk changes) {

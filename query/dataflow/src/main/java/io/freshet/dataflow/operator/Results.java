@@ -20,6 +20,11 @@ public final class Results {
     /** Each entry is a view's place and then a row, or the complement of the place and then an error. */
     private final Tally tally;
 
+private final StateStore store;
+
+/** The same tally, unless errors are kept apart. */
+private Tally errors;
+
     private final RowBuilder entry = new RowBuilder();
     private final int maxRowBytes;
     private boolean keepsErrors;
@@ -27,13 +32,27 @@ public final class Results {
     /** A row of more than {@code maxRowBytes} becomes an error. */
     public Results(StateStore store, int maxRowBytes) {
         this.maxRowBytes = maxRowBytes;
-        this.tally = store.tally();
+        this.store = store;
+this.tally = store.tally();
+this.errors = tally;
     }
 
-    /** From now on an ERROR in a result's column stays there, for the reader to raise if it needs that row. */
-    public void keepErrorsInRows() {
-        keepsErrors = true;
-    }
+    /**
+ * From now on errors are not taken with the rows, so that a reader can know of them first.
+ *
+ * @param inRows whether an ERROR in a result's column stays there, for the reader to raise if it needs that row
+ */
+public void keepErrorsApart(boolean inRows) {
+errors = store.tally();
+keepsErrors = inRows;
+}
+
+/** Removes the first of those errors, if there is one. */
+public RowBatch takeErrorApart() {
+long diff = errors.take(entry);
+int start = diff == 0 ? 0 : RowFormat.skip(entry.data(), 0);
+return diff == 0 ? RowBatch.EMPTY : RowBatch.builder().add(diff, entry.data(), start, entry.length() - start).build();
+}
 
     boolean keepsErrors() {
         return keepsErrors;
@@ -71,7 +90,7 @@ public final class Results {
         for (Vector column : columns) {
             if (column.isError(row)) {
                 for (int view : views) {
-                    tally.add(entry.clear().addWord(~view).add(column, row), diff);
+                    errors.add(entry.clear().addWord(~view).add(column, row), diff);
                 }
                 return true;
             }

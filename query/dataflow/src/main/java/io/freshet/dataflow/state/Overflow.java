@@ -13,9 +13,14 @@ import java.util.function.LongSupplier;
  * @param roomBytes how much of the heap the state may take now
  * @param structureBytes a table, index or tree that takes more than this moves to files even if there is room
  * @param diskBytes the most that may go to disk; past it, a call fails with SQLSTATE 54000
+ * @param setting the one that says so
  */
 public record Overflow(
-        ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes) {
+        ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes, String setting) {
+public Overflow(ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes) {
+this(scratch, background, roomBytes, structureBytes, diskBytes, "worker.range_disk_bytes");
+}
+
     /** Other nodes may share the disk, and their logs can't wait. */
     private static final long DISK_RESERVE_BYTES = 1L << 30;
 
@@ -30,7 +35,7 @@ public record Overflow(
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the query needs more than its limit of " + (diskBytes >> 20)
-                            + " MB of disk (worker.range_disk_bytes)");
+                            + " MB of disk (" + setting + ")");
         }
     }
 

@@ -25,14 +25,23 @@ public final class KeyLists {
         return of(condition, columns, (_, value) -> Exprs.columns(value).isEmpty());
     }
 
-    /** The same with literals alone. */
+    /** Whether {@link #of} has lists for some column. */
+public static boolean fixesAnyColumn(Expr condition) {
+return !columnsWith(condition, (_, value) -> Exprs.columns(value).isEmpty()).isEmpty();
+}
+
+/** Like {@link #of}, with literals alone. */
     static @Nullable List<List<Expr>> ofLiterals(Expr condition, List<Integer> columns) {
         return of(condition, columns, (_, value) -> value instanceof Expr.Literal);
     }
 
     /** The columns that {@link #ofLiterals} has lists for, ascending. */
     static List<Integer> columnsWithLiterals(Expr condition) {
-        List<Map<Integer, Expr>> alternatives = alternativesOf(condition, (_, value) -> value instanceof Expr.Literal);
+        return columnsWith(condition, (_, value) -> value instanceof Expr.Literal);
+}
+
+private static List<Integer> columnsWith(Expr condition, BiPredicate<Integer, Expr> counts) {
+List<Map<Integer, Expr>> alternatives = alternativesOf(condition, counts);
         List<Integer> columns = new ArrayList<>(
                 alternatives.isEmpty() ? List.of() : alternatives.getFirst().keySet());
         for (Map<Integer, Expr> alternative : alternatives) {

@@ -1,5 +1,8 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.core.row.Effort;
+import io.freshet.core.row.Allowance;
+import io.freshet.source.Narrowing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -47,6 +50,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
     private boolean converting;
     private boolean complete;
     private boolean notKept;
+private volatile boolean closed;
 
     public ReplicaRows(
             Env env,
@@ -67,15 +71,14 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             long position,
             UnaryOperator<RowBatch> toRows,
             String notKeptMessage) {
-        return of(cluster, table, columns, (stream, sink) -> stream.snapshot(position, sink), toRows, notKeptMessage);
+        return of(cluster, table, columns, null, (stream, sink) -> stream.snapshot(position, sink), toRows, notKeptMessage);
     }
 
     /** Some columns of a table's rows, as {@code read} asks for them. */
     public static RowSource of(
             Cluster cluster,
             TableDef table,
-            int[] columns,
-            BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read,
+            int[] columns, @Nullable Narrowing narrowing, BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read,
             UnaryOperator<RowBatch> toRows,
             String notKeptMessage) {
         Selection selection = new Selection(List.of(Selection.TableColumns.of(table, columns)), new KeyRange(0, 1));
@@ -83,7 +86,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
                 cluster.env(),
                 sink -> {
                     SourceReader.RowStream stream =
-                            cluster.reader(table.source()).open(selection);
+                            cluster.reader(table.source()).open(selection, narrowing);
                     read.accept(stream, sink);
                     return stream;
                 },
@@ -102,7 +105,10 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
         if (converted == null) {
             return null;
         }
-        RowBatch rows = converted.join();
+        if (converted.isCompletedExceptionally()) {
+throw Futures.toError(converted.exceptionNow()).toException();
+}
+RowBatch rows = converted.resultNow();
         converted = null;
         convertNext();
         long held = ended() ? 0 : rows.byteSize() + Math.min(MAX_BYTES_AHEAD, (long) CHUNKS_AHEAD * rows.byteSize());
@@ -112,7 +118,13 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
         return rows;
     }
 
-    private void convertNext() {
+    private void checkOpen() {
+if (closed) {
+throw new SqlException(SqlState.QUERY_CANCELED, "nobody reads these rows any more");
+}
+}
+
+private void convertNext() {
         T chunk = converting || converted != null ? null : chunks.poll();
         if (chunk == null) {
             return;
@@ -121,7 +133,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             stream.setReading(true);
         }
         converting = true;
-        env.offload(() -> Futures.attempt(() -> CompletableFuture.completedFuture(toRows.apply(chunk))), rows -> {
+        env.offloadBulk(() -> Futures.attempt(() -> CompletableFuture.completedFuture(Allowance.within(() -> Effort.until(this::checkOpen, () -> toRows.apply(chunk))))), rows -> {
             converting = false;
             converted = rows;
             changed.fire();
@@ -140,7 +152,8 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
 
     @Override
     public void close() {
-        chunks.clear();
+closed = true;
+chunks.clear();
         memory.close();
         if (stream != null) {
             stream.close();

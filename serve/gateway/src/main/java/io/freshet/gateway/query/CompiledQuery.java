@@ -1,5 +1,11 @@
 package io.freshet.gateway.query;
 
+import io.freshet.plan.read.Conditions;
+import java.util.concurrent.CompletableFuture;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Job;
+import io.freshet.dataflow.OneShot;
+import io.freshet.plan.read.KeyLink;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Evaluator;
@@ -26,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A SELECT, ready to be run any number of times. */
 public final class CompiledQuery {
-    final Bound.Select select;
+    /** A bigger plan takes too long to start on the loop, and more memory than its statement is counted for. */
+static final int MOST_KEPT_OPERATORS = 40;
+
+final Bound.Select select;
     final List<Input> inputs = new ArrayList<>();
     final Evaluator offset;
     final Evaluator limit;
@@ -40,7 +49,14 @@ public final class CompiledQuery {
     /** The leaves of {@link #plan} that have the rows of a followed table, which may hold an ERROR in place of a value. */
     final Set<Plan> followed;
 
-    private final List<ViewDef> views;
+    /** Which inputs can be read for just the values of others. */
+final List<KeyLink> links;
+
+/** Whether {@link #plan} is the same for every execution, so that its {@link #operators} are kept. */
+private final boolean isFixed;
+
+private volatile OneShot.@Nullable Compiled operators;
+private final List<ViewDef> views;
     private final Catalog catalog;
     private final Predicate<ViewDef> stored;
     private final BitSet testedHere;
@@ -75,6 +91,8 @@ public final class CompiledQuery {
                 .map(Map.Entry::getValue)
                 .collect(Collectors.toSet());
         this.projection = projection(plan);
+this.links = inputs.size() > 1 ? KeyLink.in(plan) : List.of();
+this.isFixed = projection == null && !Constants.areIn(plan);
     }
 
     /** The same query, but no source or mirror gets a condition that reads one of these parameters, as it might look for its value. */
@@ -96,7 +114,19 @@ public final class CompiledQuery {
         return select;
     }
 
-    static int place(Plan placeholder) {
+    /** The operators that compute {@link #plan} in one execution. */
+CompletableFuture<OneShot.Compiled> operators(Job job, Bindings bindings) {
+OneShot.Compiled kept = operators;
+return kept != null
+? CompletableFuture.completedFuture(kept)
+: job.offload(() -> {
+OneShot.Compiled compiled = new OneShot.Compiled(Constants.fix(plan, bindings), followed);
+operators = isFixed && compiled.size() <= MOST_KEPT_OPERATORS ? compiled : null;
+return compiled;
+});
+}
+
+static int place(Plan placeholder) {
         return Integer.parseInt(((Plan.SystemScan) placeholder).name());
     }
 
@@ -169,7 +199,7 @@ public final class CompiledQuery {
 
     private Input input(Leaf leaf) {
         int width = leaf.scan.types().size();
-        Evaluator filter = Evaluator.compile(leaf.filter);
+        Evaluator filter = Evaluator.compile(Conditions.asTested(leaf.filter));
         return switch (leaf.scan) {
             case Plan.ViewScan scan -> new Input.View(view(scan), leaf.filter, leaf.wanted);
             case Plan.TableScan scan -> {

@@ -37,7 +37,17 @@ public final class Constants {
         return plan.mapExpressions(expr -> fix(expr, bindings));
     }
 
-    /** The parameters as one encoded row, which is how a source takes them. */
+    /** Whether a plan has any that differ between executions. */
+static boolean areIn(Plan plan) {
+boolean[] found = {false};
+plan.mapExpressions(expr -> {
+found[0] |= Exprs.anyMatch(expr, part -> part instanceof Expr.Param || part instanceof Expr.Now);
+return expr;
+});
+return found[0];
+}
+
+/** The parameters as one encoded row, which is how a source takes them. */
     public static byte[] encode(Bindings bindings) {
         RowBuilder row = new RowBuilder();
         bindings.parameters().forEach(value -> value.addTo(row));

@@ -1,5 +1,10 @@
 package io.freshet.gateway.query;
 
+import io.freshet.plan.read.Conditions;
+import io.freshet.core.Check;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.Expr;
+import java.util.function.BiFunction;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -39,7 +44,8 @@ final class InputReader {
     private final SystemRows system;
     private final Bindings bindings;
 
-    private final List<Input> inputs;
+    private final CompiledQuery query;
+private final List<Input> inputs;
     /** How many of its first rows the query needs. */
     private final long limit;
 
@@ -47,7 +53,9 @@ final class InputReader {
     private final List<Input.Table> tables;
 
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
-    private final @Nullable String primary;
+    private @Nullable String primary;
+
+private InputSizes sizes = InputSizes.UNKNOWN;
 
     private List<Premise> names = List.of();
 
@@ -56,8 +64,7 @@ final class InputReader {
             Job job,
             ReadScope scope,
             SystemRows system,
-            List<Input> inputs,
-            Bindings bindings,
+            CompiledQuery query, Bindings bindings,
             long limit) {
         this.limit = limit;
         this.cluster = cluster;
@@ -65,7 +72,8 @@ final class InputReader {
         this.scope = scope;
         this.system = system;
         this.bindings = bindings;
-        this.inputs = inputs;
+        this.query = query;
+this.inputs = query.inputs;
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
         this.primary = choosePrimary();
@@ -97,11 +105,38 @@ final class InputReader {
         return sources.stream().filter(scope::willWriteTo).findFirst().orElse(null);
     }
 
-    /** @param enough how many rows of any one input will do */
-    CompletableFuture<List<Answer>> open(long enough) {
-        scope.giveWayIfHeldUp(job);
-        return read(enough).thenCompose(this::requireOneState);
-    }
+    /**
+ * Finds out how big the tables are, where that matters, and leaves a long scan to the replicas unless the transaction needs
+ * the primary's rows. There it holds up no commit, and its rows stream.
+ *
+ * @param enough how many rows of any one input will do
+ */
+CompletableFuture<InputSizes> plan(long enough) {
+boolean mayMove = primary != null && scope.snapshot() == null && !scope.willWriteTo(primary);
+if (tables.isEmpty() || (inputs.size() == 1 && (!mayMove || enough < Long.MAX_VALUE || InputSizes.hasEquality(tables.getFirst())))) {
+return CompletableFuture.completedFuture(sizes);
+}
+return InputSizes.of(cluster, job, tables).thenApply(found -> {
+sizes = found;
+primary = mayMove && tables.stream().anyMatch(found::isLongScan) ? null : primary;
+return found;
+});
+}
+
+CompletableFuture<List<Answer>> open(long enough) {
+scope.giveWayIfHeldUp(job);
+return plan(enough).thenCompose(_ -> read(enough)).exceptionallyCompose(failure -> {
+// A lone statement leaves nothing behind at a primary that finds its rows too many.
+if (primary == null || !scope.isAlone() || scope.willWriteTo(primary) || !Futures.hasState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
+return CompletableFuture.failedFuture(failure);
+}
+primary = null;
+return InputSizes.of(cluster, job, tables).thenCompose(found -> {
+sizes = found;
+return read(enough);
+});
+}).thenCompose(this::requireOneState);
+}
 
     private CompletableFuture<List<Answer>> read(long enough) {
         CompletableFuture<Done> reached =
@@ -245,38 +280,47 @@ final class InputReader {
 
     private CompletableFuture<List<Answer>> openAll(
             Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
-        List<CompletableFuture<Answer>> opened = new ArrayList<>();
-        for (Input input : inputs) {
-            opened.add(
-                    switch (input) {
-                        case Input.View view ->
-                            job.mayBeHeldUpBy(readView(view, at), () -> isStalled(view.view()))
-                                    .thenApply(read -> {
-                                        job.memory().add(read.ownBytes());
-                                        return new Answer(new ComputedRows(read.rows()), read.moment());
-                                    });
-                        case Input.Table table ->
-                            plain(
-                                    at == null || fromPrimary.containsKey(table)
-                                            ? RowSource.of(fromPrimary.getOrDefault(table, List.of()))
-                                            : readReplica(table, at.moment()));
-                        case Input.Computed relation ->
-                            job.evaluate(() -> values(relation.arguments()))
-                                    .thenCompose(arguments -> system.open(
-                                            job, relation.schema(), relation.name(), arguments, relation.columns()))
-                                    .thenCompose(rows ->
-                                            plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
-                        case Input.Values values ->
-                            job.evaluate(() -> compute(values))
-                                    .thenCompose(rows ->
-                                            plain(Rows.filter(rows, values.width(), values.filter(), bindings)));
-                    });
-        }
-        return Futures.all(opened);
-    }
+        if (inputs.size() == 1) {
+return open(inputs.getFirst(), Exprs.TRUE, fromPrimary, at).thenApply(List::of);
+}
+BiFunction<Input, Expr, CompletableFuture<Answer>> open = (input, values) -> open(input, values, fromPrimary, at);
+return query.links.isEmpty()
+? Futures.all(inputs.stream().map(input -> open.apply(input, Exprs.TRUE)).toList())
+: JoinedInputs.open(job, query, order(), open);
+}
 
-    private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
-        return job.evaluate(() -> Constants.fixViewFilter(input.filter(), bindings))
+/** The places of the inputs, the likeliest to be short first. */
+List<Integer> order() {
+return JoinedInputs.order(query, place -> inputs.get(place) instanceof Input.Table table && isReadAtPrimary(table) ? 0 : sizes.guess(inputs.get(place)));
+}
+
+/** @param values a condition without which the input's rows make no difference */
+private CompletableFuture<Answer> open(Input input, Expr values, Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
+return switch (input) {
+case Input.View view -> job.mayBeHeldUpBy(readView(view, values, at), () -> isStalled(view.view()))
+.thenApply(read -> {
+job.memory().add(read.ownBytes());
+return new Answer(new ComputedRows(read.rows()), read.moment(), InputSizes.of(read.rows()));
+});
+case Input.Table table when at == null || fromPrimary.containsKey(table) -> {
+List<RowBatch> rows = fromPrimary.getOrDefault(table, List.of());
+yield CompletableFuture.completedFuture(new Answer(RowSource.of(rows), null, InputSizes.of(rows)));
+}
+case Input.Table table -> {
+ReplicaScan scan = readOf(table).at(Check.notNull(at, "a moment").moment().frontier().position(table.source()));
+yield job.evaluate(() -> scan.narrowing(values))
+.thenApply(narrowing -> new Answer(scan.open(cluster, narrowing), null, sizes.rowsOf(table)));
+}
+case Input.Computed relation -> job.evaluate(() -> values(relation.arguments()))
+.thenCompose(arguments -> system.open(job, relation.schema(), relation.name(), arguments, relation.columns()))
+.thenCompose(rows -> plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
+case Input.Values fixed -> job.evaluate(() -> compute(fixed))
+.thenCompose(rows -> plain(Rows.filter(rows, fixed.width(), fixed.filter(), bindings)));
+};
+}
+
+    private CompletableFuture<ViewRows> readView(Input.View input, Expr values, Snapshot.@Nullable Pinned at) {
+        return job.evaluate(() -> Conditions.narrowed(Constants.fixViewFilter(input.filter(), bindings), values))
                 .thenCompose(filter -> cluster.stoppedReads()
                         .watch(
                                 input.view(),
@@ -303,9 +347,7 @@ final class InputReader {
         return view.sources().stream().anyMatch(scope.minFrontier()::has);
     }
 
-    private RowSource readReplica(Input.Table input, Moment moment) {
-        return readOf(input).at(moment.frontier().position(input.source())).open(cluster);
-    }
+    
 
     private RowSource compute(Input.Values input) {
         RowBatch.Builder batch = RowBatch.builder();

@@ -1,5 +1,8 @@
 package io.freshet.gateway.query;
 
+import io.freshet.plan.read.KeyLink;
+import io.freshet.plan.read.Conditions;
+import io.freshet.source.Narrowing;
 import io.freshet.dataflow.OneShot;
 import io.freshet.expr.Expr;
 import io.freshet.expr.ExprText;
@@ -50,14 +53,14 @@ public final class QueryExplainer {
         this.query = query;
         this.bindings = bindings;
         this.runner = runner;
-        this.reader = new InputReader(cluster, job, scope, SystemRows.NONE, query.inputs, bindings, runner.wanted());
+        this.reader = new InputReader(cluster, job, scope, SystemRows.NONE, query, bindings, runner.wanted());
     }
 
     public static CompletableFuture<List<String>> explain(
             Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings) {
-        return QueryRunner.of(job, query, bindings).thenCompose(runner -> {
+        return QueryRunner.of(cluster.env(), job, query, bindings).thenCompose(runner -> {
             QueryExplainer explainer = new QueryExplainer(cluster, job, scope, query, bindings, runner);
-            return Futures.all(query.inputs.stream().map(explainer::describe).toList())
+            return explainer.reader.plan(runner.enough()).thenCompose(sizes -> Futures.all(query.inputs.stream().map(input -> explainer.describe(input, sizes)).toList()))
                     .thenCompose(inputs -> job.offload(() -> explainer.lines(inputs)));
         });
     }
@@ -77,7 +80,8 @@ public final class QueryExplainer {
         if (query.projection == null) {
             lines.addAll(PlanTree.draw(OneShot.explain(withScans(runner.fixedPlan())), _ -> ""));
         }
-        inputs.forEach(input -> input.text.ifPresent(lines::add));
+        List<Integer> order = reader.order();
+order.forEach(place -> inputs.get(place).text.ifPresent(text -> lines.add(text + lookups(place, order))));
         return lines;
     }
 
@@ -88,12 +92,12 @@ public final class QueryExplainer {
                 : node.mapInputs(this::withScans);
     }
 
-    private CompletableFuture<Line> describe(Input input) {
+    private CompletableFuture<Line> describe(Input input, InputSizes sizes) {
         return switch (input) {
             case Input.View view ->
                 job.evaluate(() -> Constants.fixViewFilter(view.filter(), bindings))
                         .thenCompose(filter -> describe(view, filter));
-            case Input.Table table -> job.offload(() -> describe(table));
+            case Input.Table table -> job.offload(() -> describe(table, sizes));
             case Input.Computed _ -> CompletableFuture.completedFuture(new Line(Optional.empty(), GUESSED_ROWS));
             case Input.Values values ->
                 CompletableFuture.completedFuture(
@@ -123,14 +127,41 @@ public final class QueryExplainer {
         });
     }
 
-    private Line describe(Input.Table input) {
-        TableDef table = input.scan().table();
-        String how = reader.isReadAtPrimary(input) ? " at its primary" : " by a scan of a replica";
-        return new Line(
-                Optional.of("Read " + table.qualifiedName() + how
-                        + where(Constants.fix(input.scan().where(), bindings), table.columns())),
-                GUESSED_ROWS);
-    }
+    private Line describe(Input.Table input, InputSizes sizes) {
+TableDef table = input.scan().table();
+Expr filter = Constants.fix(input.scan().where(), bindings);
+String how = reader.isReadAtPrimary(input) ? " at its primary" : switch (Narrowing.pathTo(table, filter)) {
+case AccessPath.ByKey _ -> " by its primary key at a replica";
+case AccessPath.Nothing _ -> " not at all";
+default -> " by a scan of a replica";
+};
+long rows = sizes.guess(input);
+return new Line(Optional.of("Read " + table.qualifiedName() + how + where(filter, table.columns())), rows == 0 ? GUESSED_ROWS : rows);
+}
+
+/** Which values an input is read for instead, should those that are read before it prove few. */
+private String lookups(int place, List<Integer> order) {
+Input input = query.inputs.get(place);
+boolean narrows = switch (input) {
+case Input.View view -> !Conditions.canFail(Constants.fix(view.filter(), bindings));
+case Input.Table table -> !reader.isReadAtPrimary(table) && !Conditions.canFail(Constants.fix(table.scan().where(), bindings));
+case Input.Computed _, Input.Values _ -> false;
+};
+String links = query.links.stream()
+.filter(link -> narrows && CompiledQuery.place(link.to().leaf()) == place)
+.filter(link -> order.indexOf(CompiledQuery.place(link.from().leaf())) < order.indexOf(place))
+.map(link -> nameOf(link.to()) + " is among " + nameOf(link.from()))
+.collect(Collectors.joining(" and "));
+return links.isEmpty() ? "" : "; or only where " + links + ", if those are at most " + JoinedInputs.MOST_VALUES + " values";
+}
+
+private String nameOf(KeyLink.End end) {
+return switch (query.scanOf(end.leaf())) {
+case Plan.ViewScan scan -> scan.name() + "." + scan.columns().get(end.column()).name();
+case Plan.TableScan(TableDef table) -> table.qualifiedName() + "." + table.columns().get(end.column()).name();
+default -> "the given values";
+};
+}
 
     private static String describe(AccessPath path, List<ColumnDef> columns) {
         return switch (path) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.runtime.Env;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Limits;
@@ -26,20 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a compiled query. */
 public final class QueryRunner {
-    /** Sorting this much takes about as long as handing it to another thread. */
-    private static final long LIGHT_SORT_BYTES = 32 << 10;
-
-    /** How much input is handed to another thread at a time. */
-    private static final long FEED_BYTES = 256 << 10;
+    private final Env env;
 
     private final Job job;
     private final CompiledQuery query;
     private final Bindings bindings;
     private final long offset;
     private final long limit;
-    private long heldBytes;
+    
 
-    private QueryRunner(Job job, CompiledQuery query, Bindings bindings) {
+    private QueryRunner(Env env, Job job, CompiledQuery query, Bindings bindings) {
+this.env = env;
         this.job = job;
         this.query = query;
         this.bindings = bindings;
@@ -48,8 +46,7 @@ public final class QueryRunner {
     }
 
     /** Computes the query's LIMIT and OFFSET. */
-    static CompletableFuture<QueryRunner> of(Job job, CompiledQuery query, Bindings bindings) {
-        return job.evaluate(() -> new QueryRunner(job, query, bindings));
+    static CompletableFuture<QueryRunner> of(Env env, Job job, CompiledQuery query, Bindings bindings) { return job.evaluate(() -> new QueryRunner(env, job, query, bindings));
     }
 
     public static CompletableFuture<Answer> run(
@@ -61,12 +58,12 @@ public final class QueryRunner {
             List<Premise> names,
             Bindings bindings) {
         long start = cluster.env().nanoTime();
-        boolean anyRowsWillDo = query.projection != null && query.select.order().isEmpty();
-        return of(job, query, bindings)
+        
+        return of(cluster.env(), job, query, bindings)
                 .thenCompose(runner -> new InputReader(
-                                cluster, job, scope, system, query.inputs, bindings, runner.wanted())
+                                cluster, job, scope, system, query, bindings, runner.wanted())
                         .under(names)
-                        .open(anyRowsWillDo ? runner.wanted() : Long.MAX_VALUE)
+                        .open(runner.enough())
                         .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
                             cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
                             return new Answer(rows, momentOf(inputs));
@@ -83,7 +80,12 @@ public final class QueryRunner {
         return limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit;
     }
 
-    /** The plan with this execution's parameters and time in it. */
+    /** How many rows of its only input will do, whichever they are. */
+long enough() {
+return query.projection != null && query.select.order().isEmpty() ? wanted() : Long.MAX_VALUE;
+}
+
+/** The plan with this execution's parameters and time in it. */
     Plan fixedPlan() {
         return Constants.fix(query.plan, bindings);
     }
@@ -91,7 +93,7 @@ public final class QueryRunner {
     private CompletableFuture<RowSource> compute(List<Answer> inputs) {
         List<Evaluator> projection = query.projection;
         if (projection == null) {
-            return evaluate(inputs).thenCompose(this::sortAndCut);
+            return Evaluation.run(env, job, query, bindings, inputs, defersErrors()).thenCompose(this::sortAndCut);
         }
         RowSource input = inputs.getFirst().rows();
         CompletableFuture<RowSource> rows = query.select.order().isEmpty()
@@ -111,81 +113,11 @@ public final class QueryRunner {
                 : Rows.project(input, query.plan.inputs().getFirst().types().size(), outputs, bindings, keepsErrors);
     }
 
-    /** The inputs stream through the operators, so only those take memory. */
-    private CompletableFuture<RowSource> evaluate(List<Answer> inputs) {
-
-        CompletableFuture<RowSource> result = job.offload(() ->
-                        new OneShot(fixedPlan(), query.followed, new Limits(Rows.MAX_QUERY_BYTES, this::checkpoint)))
-                .thenCompose(operators -> {
-                    if (defersErrors()) {
-                        operators.keepErrorsInRows();
-                    }
-                    Iterator<Plan> leaves = operators.leaves().iterator();
-                    return Futures.repeat(() -> leaves.hasNext()
-                                    ? Futures.againAfter(feed(operators, leaves.next(), inputs))
-                                    : Futures.stop())
-                            .thenCompose(_ -> job.offload(operators::finish));
-                })
-                .thenApply(rows -> {
-                    checkpoint(rows.byteSize());
-                    return RowSource.of(List.of(rows));
-                });
-        return Futures.andFinally(
-                result, () -> inputs.forEach(input -> input.rows().close()));
-    }
-
-    /** Claims what the operators hold now, in place of what they held before. */
-    private void checkpoint(long bytes) {
-        job.checkpoint();
-        job.memory().add(bytes - heldBytes);
-        heldBytes = bytes;
-    }
-
-    private CompletableFuture<Done> feed(OneShot operators, Plan leaf, List<Answer> inputs) {
-        RowSource input = inputs.get(CompiledQuery.place(leaf)).rows();
-        List<RowBatch> all = input.all();
-        if (all != null) {
-            return job.offload(() -> {
-                for (RowBatch batch : all) {
-                    job.checkpoint();
-                    operators.feed(leaf, batch);
-                }
-                return Done.DONE;
-            });
-        }
-        return Futures.repeat(() -> {
-            List<RowBatch> batches = new ArrayList<>();
-            for (long bytes = 0;
-                    bytes < FEED_BYTES;
-                    bytes += 1 + batches.getLast().byteSize()) {
-                RowBatch batch = input.poll();
-                if (batch == null) {
-                    break;
-                }
-                batches.add(batch);
-            }
-            if (batches.isEmpty()) {
-                return input.ended() ? Futures.stop() : Futures.againAfter(input.await(job));
-            }
-            return job.offload(() -> {
-                batches.forEach(batch -> operators.feed(leaf, batch));
-                return true;
-            });
-        });
-    }
-
     private CompletableFuture<RowSource> sortAndCut(RowSource rows) {
         if (query.select.order().isEmpty()) {
             return CompletableFuture.completedFuture(cut(rows));
         }
-        return Rows.gather(job, rows)
-                .thenCompose(batches -> {
-                    job.memory().add(Sorter.memoryFor(batches, query.select.order()));
-                    return job.compute(
-                            Rows.byteSize(batches) > LIGHT_SORT_BYTES,
-                            () -> Sorter.sort(batches, query.plan.types(), query.select.order(), wanted()));
-                })
-                .thenApply(sorted -> cut(RowSource.of(sorted)));
+        return Sorting.run(env, job, rows, query.plan.types(), query.select.order(), wanted()).thenApply(this::cut);
     }
 
     /** As in PostgreSQL, the rows that OFFSET skips can fail too. */

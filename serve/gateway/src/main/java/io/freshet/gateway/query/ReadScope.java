@@ -41,7 +41,12 @@ public interface ReadScope {
     /** If other writers wait for the transaction, lets them go ahead once the job is itself held up. */
     default void giveWayIfHeldUp(Job job) {}
 
-    /** Whether the transaction can write. If not, it reads tables at its snapshot too. */
+    /** Whether the statement is the whole transaction. */
+default boolean isAlone() {
+return false;
+}
+
+/** Whether the transaction can write. If not, it reads tables at its snapshot too. */
     boolean writable();
 
     /** Whether it is writing to this source, whose tables must then show its changes. */

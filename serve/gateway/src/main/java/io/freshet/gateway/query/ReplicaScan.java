@@ -1,5 +1,10 @@
 package io.freshet.gateway.query;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.plan.read.Conditions;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.Expr;
+import io.freshet.source.Narrowing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
@@ -17,28 +22,35 @@ import java.util.function.BiConsumer;
 
 /** A read of a table as it was at a position, which its source's replicas answer. */
 record ReplicaScan(Input.Table input, Bindings bindings, long position) {
-    /** The rows that pass the filter. */
-    RowSource open(Cluster cluster) {
-        return filtered(cluster, (stream, sink) -> stream.snapshot(position, sink));
-    }
+    /** What a replica can leave out, if only rows that meet one more condition are of use. */
+Narrowing narrowing(Expr values) {
+return Narrowing.of(input.scan().table(), input.columns(), Conditions.narrowed(condition(), values));
+}
+
+/** The filter with this execution's values. What only a gateway can compute is never part of it. */
+Expr condition() {
+return Constants.fix(input.scan().where(), bindings);
+}
+
+/** The rows that pass the filter, less any that the narrowing leaves out. */
+RowSource open(Cluster cluster, Narrowing narrowing) {
+return filtered(cluster, narrowing, (stream, sink) -> stream.snapshot(position, sink));
+}
 
     /** The rows that pass the filter among those that came or went after the position, up to a later one. */
     RowSource touched(Cluster cluster, long upto) {
-        return filtered(cluster, (stream, sink) -> stream.changes(position, upto, sink));
+        return filtered(cluster, null, (stream, sink) -> stream.changes(position, upto, sink));
     }
 
-    private RowSource filtered(
-            Cluster cluster, BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read) {
+    private RowSource filtered(Cluster cluster, @Nullable Narrowing narrowing, BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read) {
         TableDef table = input.scan().table();
-        RowSource rows = ReplicaRows.of(
-                cluster,
-                table,
-                input.columns(),
-                read,
-                this::widen,
-                "source \"" + table.source() + "\" no longer keeps this transaction's moment");
-        return Rows.filter(rows, width(), input.filter(), bindings);
-    }
+        return ReplicaRows.of(cluster, table, input.columns(), narrowing, read, this::passing, "source \"" + table.source() + "\" no longer keeps this transaction's moment");
+}
+
+private RowBatch passing(RowBatch narrow) {
+RowBatch rows = widen(narrow);
+return input.scan().where().equals(Exprs.TRUE) ? rows : Rows.filter(rows, width(), input.filter(), bindings);
+}
 
     /** The same read at the primary, as it is now. It gives only a digest. */
     Operation atPrimary() {
@@ -49,7 +61,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
     RowSource outputs(Cluster cluster) {
         List<Evaluator> outputs =
                 input.scan().outputs().stream().map(Evaluator::compile).toList();
-        return Rows.project(open(cluster), width(), outputs, bindings, false);
+        return Rows.project(open(cluster, narrowing(Exprs.TRUE)), width(), outputs, bindings, false);
     }
 
     private int width() {

@@ -61,9 +61,9 @@ public final class ComputedRows implements RowSource {
     }
 
     @Override
-    public @Nullable List<RowBatch> all() {
-        return taken == 0 ? batches : null;
-    }
+    public List<RowBatch> rest() {
+return taken == 0 ? batches : LazyRows.joined(List.of(List.copyOf(ready), LazyRows.from(batches, taken)));
+}
 
     @Override
     public void close() {}

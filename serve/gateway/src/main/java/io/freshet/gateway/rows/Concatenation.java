@@ -1,5 +1,7 @@
 package io.freshet.gateway.rows;
 
+import io.freshet.mirror.contents.LazyRows;
+import java.util.ArrayList;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -41,7 +43,20 @@ public final class Concatenation implements RowSource {
     }
 
     @Override
-    public void close() {
+public @Nullable List<RowBatch> rest() {
+List<List<RowBatch>> parts = new ArrayList<>();
+for (RowSource part : left) {
+List<RowBatch> rest = part.rest();
+if (rest == null) {
+return null;
+}
+parts.add(rest);
+}
+return LazyRows.joined(parts);
+}
+
+@Override
+public void close() {
         left.forEach(RowSource::close);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.gateway.rows;
 
+import java.util.ListIterator;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -30,8 +31,8 @@ public interface RowSource {
         return false;
     }
 
-    /** Its batches, for a reader on any thread that then doesn't poll; or null if they can't be had in that way. */
-    default @Nullable List<RowBatch> all() {
+    /** The batches that are left, for a reader on any thread that then doesn't poll; or null if they can't be had in that way. */
+default @Nullable List<RowBatch> rest() {
         return null;
     }
 
@@ -40,8 +41,13 @@ public interface RowSource {
 
     /** Rows that are all at hand. */
     static RowSource of(List<RowBatch> batches) {
-        Iterator<RowBatch> left = batches.iterator();
-        return new RowSource() {
+        ListIterator<RowBatch> left = batches.listIterator();
+return new RowSource() {
+@Override
+public List<RowBatch> rest() {
+return batches.subList(left.nextIndex(), batches.size());
+}
+
             @Override
             public @Nullable RowBatch poll() {
                 return left.hasNext() ? left.next() : null;

@@ -1,5 +1,8 @@
 package io.freshet.gateway.rows;
 
+import io.freshet.core.row.Allowance;
+import io.freshet.gateway.async.Done;
+import java.util.function.Consumer;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -19,10 +22,13 @@ import java.util.function.UnaryOperator;
 
 /** Filters, projects, cuts and gathers streams of rows. */
 public final class Rows {
-    /** The most that one query may hold in memory to sort, group or join. */
+    /** The most that one query may hold in memory to sort, and as much to group and join. More spills. */
     public static final long MAX_QUERY_BYTES = Heap.share(8, 1L << 30);
 
-    private Rows() {}
+    /** How much is handed to another thread at a time. */
+private static final long DRAINED_BYTES = 256 << 10;
+
+private Rows() {}
 
     public static RowSource map(RowSource input, UnaryOperator<RowBatch> function) {
         return new Stage(input) {
@@ -35,18 +41,20 @@ public final class Rows {
 
     /** The rows, of {@code width} columns, for which the condition is true. */
     public static RowSource filter(RowSource input, int width, Evaluator condition, Bindings bindings) {
-        return map(input, batch -> {
-            RowBatch.Builder kept = RowBatch.builder();
-            Vector verdicts = condition.evaluate(batch.toColumns(width), batch.size(), bindings);
-            RowBatch.Cursor entry = batch.cursor();
-            for (int i = 0; entry.next(); i++) {
-                if (Evaluator.isTrue(checked(verdicts, i), i)) {
-                    kept.add(entry);
-                }
-            }
-            return kept.build();
-        });
-    }
+        return map(input, batch -> filter(batch, width, condition, bindings));
+}
+
+public static RowBatch filter(RowBatch batch, int width, Evaluator condition, Bindings bindings) {
+RowBatch.Builder kept = RowBatch.builder();
+Vector verdicts = condition.evaluate(batch.toColumns(width), batch.size(), bindings);
+RowBatch.Cursor entry = batch.cursor();
+for (int i = 0; entry.next(); i++) {
+if (Evaluator.isTrue(checked(verdicts, i), i)) {
+kept.add(entry);
+}
+}
+return kept.build();
+}
 
     /**
      * The outputs of each row of {@code width} columns.
@@ -139,25 +147,40 @@ public final class Rows {
         };
     }
 
-    /** Takes all of a stream, and closes it. It fails with 54000 past {@link #MAX_QUERY_BYTES}. */
-    public static CompletableFuture<List<RowBatch>> gather(Job job, RowSource input) {
-        List<RowBatch> batches = new ArrayList<>();
-        long[] bytes = {0};
-        return Futures.andFinally(
-                        Futures.repeat(() -> {
-                            RowBatch batch = input.poll();
-                            if (batch == null) {
-                                return input.ended() ? Futures.stop() : Futures.againAfter(input.await(job));
-                            }
-                            batches.add(batch);
-                            bytes[0] += batch.byteSize();
-                            checkMemory(bytes[0]);
-                            job.memory().add(batch.byteSize());
-                            return Futures.againAfter(job.share());
-                        }),
-                        input::close)
-                .thenApply(_ -> batches);
-    }
+    /** Gives all of a stream to a reader on other threads, one at a time, and then runs {@code atEnd} on such a thread. */
+public static CompletableFuture<Done> drain(Job job, RowSource input, Consumer<RowBatch> reader, Runnable atEnd) {
+return Futures.repeat(() -> {
+List<RowBatch> rest = input.rest();
+List<RowBatch> batches = rest == null ? atHand(input) : rest;
+boolean isLast = rest != null || input.ended();
+if (batches.isEmpty() && !isLast) {
+return Futures.againAfter(input.await(job));
+}
+return job.offload(() -> {
+for (RowBatch batch : batches) {
+job.checkpoint();
+reader.accept(batch);
+Allowance.renew();
+}
+if (isLast) {
+atEnd.run();
+}
+return !isLast;
+});
+});
+}
+
+private static List<RowBatch> atHand(RowSource input) {
+List<RowBatch> batches = new ArrayList<>();
+for (long bytes = 0; bytes < DRAINED_BYTES; bytes += 1 + batches.getLast().byteSize()) {
+RowBatch batch = input.poll();
+if (batch == null) {
+break;
+}
+batches.add(batch);
+}
+return batches;
+}
 
     public static long byteSize(List<RowBatch> batches) {
         return batches.stream().mapToLong(RowBatch::byteSize).sum();

@@ -57,12 +57,19 @@ public final class Sorter {
         return sorter.pack(wanted < sorter.data.length / 4 ? sorter.first((int) wanted) : sorter.all());
     }
 
-    /** About what sorting takes besides its input: an index of the rows, and a copy of them. */
-    public static long memoryFor(List<RowBatch> batches, List<SortKey> keys) {
-        return Rows.byteSize(batches)
-                + batches.stream().mapToLong(RowBatch::size).sum()
-                        * (INDEX_BYTES_PER_ROW + (long) Integer.BYTES * keys.size());
-    }
+    /** About what sorting takes: the rows, an index of them, and a copy. */
+public static long memoryFor(long rows, long bytes, List<SortKey> keys) {
+return 2 * bytes + rows * (INDEX_BYTES_PER_ROW + (long) Integer.BYTES * keys.size());
+}
+
+/** Fails as sorting these rows would, if a key of one is an ERROR. */
+public static void checkKeys(RowBatch rows, List<SortKey> keys) {
+for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+for (SortKey key : keys) {
+Rows.check(entry.data(), RowFormat.skip(entry.data(), entry.offset(), key.column()));
+}
+}
+}
 
     private int[] all() {
         int[] order = new int[data.length];

@@ -346,7 +346,12 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
-    public boolean writable() {
+public boolean isAlone() {
+return isSingleStatement() && sources.isUntouched();
+}
+
+@Override
+public boolean writable() {
         return !readOnly;
     }
 

@@ -50,13 +50,14 @@ class LongChainsTest {
         Limits counting = new Limits(
                 Long.MAX_VALUE, _ -> depths.accept(StackWalker.getInstance().<Long>walk(Stream::count)));
 
-        OneShot query = new OneShot(view.plan(), Set.of(), counting);
+        OneShot query = new OneShot(new OneShot.Compiled(view.plan(), Set.of()), counting, false);
         // Every join has its other side by the time that the rows of s.u come, so they pass through them all at once.
         for (String name : List.of("t", "u")) {
             query.feed(
                     new Plan.TableScan(database.catalog().table("s", name).orElseThrow()), database.contents(table()));
         }
-        RowBatch result = query.finish();
+        query.finish();
+RowBatch result = query.take(Integer.MAX_VALUE);
 
         assertThat(result.size()).isEqualTo(4);
         assertThat(depths.getMax() - depths.getMin()).isBetween(100L, 4L * JOINS);

@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import java.util.function.IntFunction;
 import io.freshet.core.row.RowBatch;
 import io.freshet.store.rows.Batches;
 import java.util.AbstractList;
@@ -17,21 +18,11 @@ public abstract class LazyRows extends AbstractList<RowBatch> {
 
     /** Of shared rows, those that pass. */
     public static LazyRows filtered(List<RowBatch> rows, Filter filter) {
-        return new LazyRows() {
-            @Override
-            public RowBatch get(int index) {
-                return filter.apply(rows.get(index));
-            }
-
-            @Override
-            public int size() {
-                return rows.size();
-            }
-        };
+        return of(rows.size(), index -> filter.apply(rows.get(index)));
     }
 
     /** The batches of each part in turn. They are lazy if those of any part are. */
-    static List<RowBatch> joined(List<List<RowBatch>> parts) {
+    public static List<RowBatch> joined(List<List<RowBatch>> parts) {
         if (parts.size() == 1) {
             return parts.getFirst();
         }
@@ -40,16 +31,25 @@ public abstract class LazyRows extends AbstractList<RowBatch> {
         }
         List<Supplier<RowBatch>> batches = new ArrayList<>();
         parts.forEach(part -> IntStream.range(0, part.size()).forEach(index -> batches.add(() -> part.get(index))));
-        return new LazyRows() {
-            @Override
-            public RowBatch get(int index) {
-                return batches.get(index).get();
-            }
-
-            @Override
-            public int size() {
-                return batches.size();
-            }
-        };
+        return of(batches.size(), index -> batches.get(index).get());
     }
+
+/** The batches from one on, which are lazy if these are. */
+public static List<RowBatch> from(List<RowBatch> rows, int first) {
+return rows instanceof LazyRows ? of(rows.size() - first, index -> rows.get(first + index)) : rows.subList(first, rows.size());
+}
+
+private static LazyRows of(int size, IntFunction<RowBatch> batch) {
+return new LazyRows() {
+@Override
+public RowBatch get(int index) {
+return batch.apply(index);
+}
+
+@Override
+public int size() {
+return size;
+}
+};
+}
 }

@@ -23,7 +23,12 @@ public interface Request {
      */
     boolean leaves(Catalog catalog);
 
-    /** Its error if the definition that it waits at is replaced, and then forgotten. */
+    /** Whether the view must first be known to be current. A version at a given moment is the same whenever it is read. */
+default boolean needsConfirmation() {
+return true;
+}
+
+/** Its error if the definition that it waits at is replaced, and then forgotten. */
     SqlState whenOutlived();
 
     /** Whether nobody waits for the answer any more. */

@@ -86,13 +86,15 @@ public final class ShardFeed {
         if (request.leaves(catalog())) {
             return view;
         }
-        view.await(request, asked + 1);
+        view.await(request, request.needsConfirmation() ? asked + 1 : 0);
         if (dropped.contains(ref.id())) {
             forget(ref.id());
-        } else {
-            toConfirm.add(view);
-            askForConfirmation();
-        }
+} else if (request.needsConfirmation()) {
+toConfirm.add(view);
+askForConfirmation();
+} else {
+view.answerWaiting();
+}
         return view;
     }
 

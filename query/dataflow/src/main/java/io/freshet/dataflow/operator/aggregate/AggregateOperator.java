@@ -39,7 +39,8 @@ public final class AggregateOperator extends HoldingOperator {
 
     private final RowBuilder newResults = new RowBuilder();
 
-    public AggregateOperator(Op.Aggregate aggregate, List<SqlType> inputTypes, Columns columns, Workspace workspace) {
+    /** {@code onlyGrows} says that no row of the input is ever taken back. */
+public AggregateOperator(Op.Aggregate aggregate, List<SqlType> inputTypes, boolean onlyGrows, Columns columns, Workspace workspace) {
         int keyCount = aggregate.keys().size();
         int[] liveFolds = columns.live().stream().filter(c -> c >= keyCount).toArray();
         List<Fold> folds = IntStream.of(liveFolds)
@@ -51,7 +52,7 @@ public final class AggregateOperator extends HoldingOperator {
                 .toArray();
         this.sieve = new Sieve(columns.input());
         this.packing = new Packing(Columns.toArray(aggregate.keys()));
-        this.groups = new Groups(folds, inputTypes, workspace.store());
+        this.groups = new Groups(folds, inputTypes, onlyGrows, workspace.store());
         this.table = groups.table();
         this.touched = new Touched(table, Groups.DIRTY, workspace.store());
         this.layout = new Layout(columns.width(), places);

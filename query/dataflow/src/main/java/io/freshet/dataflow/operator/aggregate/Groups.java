@@ -25,6 +25,7 @@ public final class Groups {
         SUM(Sum.WORDS),
         WORD_EXTREMES(WordExtremes.WORDS),
         EXTREMES(0),
+RUNNING_EXTREMES(RunningExtremes.WORDS),
         SPREAD(Spread.WORDS),
         LIST(0),
         PERCENTILES(Percentiles.WORDS),
@@ -49,10 +50,10 @@ public final class Groups {
     /** For each fold, where its result comes from; null for {@code count(*)}. */
     private final @Nullable Argument[] sources;
 
-    public Groups(List<Fold> folds, List<SqlType> types, StateStore store) {
+    public Groups(List<Fold> folds, List<SqlType> types, boolean onlyGrows, StateStore store) {
         List<Need> needs = folds.stream()
                 .filter(fold -> !fold.countsRows())
-                .map(fold -> need(fold, types))
+                .map(fold -> need(fold, types, onlyGrows))
                 .distinct()
                 .toList();
         int slot = DIRTY + 1;
@@ -70,7 +71,7 @@ public final class Groups {
         this.sources = new Argument[folds.size()];
         for (int i = 0; i < sources.length; i++) {
             Fold fold = folds.get(i);
-            sources[i] = fold.countsRows() ? null : arguments[needs.indexOf(need(fold, types))];
+            sources[i] = fold.countsRows() ? null : arguments[needs.indexOf(need(fold, types, onlyGrows))];
         }
     }
 
@@ -109,13 +110,12 @@ public final class Groups {
         table.remove(group);
     }
 
-    private static Need need(Fold fold, List<SqlType> types) {
+    private static Need need(Fold fold, List<SqlType> types, boolean onlyGrows) {
         Method method = switch (fold.kind()) {
             case COUNT -> Method.COUNT;
             case COUNT_TOTAL -> Method.TOTAL;
             case SUM, AVG -> Method.SUM;
-            case MIN, MAX ->
-                types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
+            case MIN, MAX -> onlyGrows ? Method.RUNNING_EXTREMES : types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
             case STRING_AGG, ARRAY_AGG, ARRAY_OF_FIRST -> Method.LIST;
             case PERCENTILE_DISC, PERCENTILE_CONT -> Method.PERCENTILES;
@@ -133,7 +133,8 @@ public final class Groups {
             case SUM -> new Sum(table, slot, type);
             case WORD_EXTREMES -> new WordExtremes(table, slot, store);
             case EXTREMES -> new Extremes(table, type, store.sortedBag());
-            case SPREAD -> new Spread(table, slot, type);
+            case RUNNING_EXTREMES -> new RunningExtremes(table, slot, type);
+case SPREAD -> new Spread(table, slot, type);
             case LIST -> new Listing(table, need.order, types, store.sortedBag());
             case PERCENTILES -> new Percentiles(table, slot, need.valueOrder(type), store.rankedBag());
             case MODE -> new Mode(table, need.valueOrder(type), store);

@@ -34,7 +34,7 @@ final class SlidingFold {
     SlidingFold(WindowFunction.Folded function, List<SqlType> types, StateStore store) {
         this.frame = function.frame();
         this.cumulative = frame.start() instanceof Edge.Unbounded;
-        this.groups = new Groups(List.of(function.fold()), types, store);
+        this.groups = new Groups(List.of(function.fold()), types, false, store);
     }
 
     /** Starts on a segment as it was before the change. */

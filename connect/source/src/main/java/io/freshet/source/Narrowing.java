@@ -1,0 +1,107 @@
+package io.freshet.source;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.ValueType;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.read.Access;
+import io.freshet.plan.read.AccessPath;
+import io.freshet.plan.read.Conditions;
+import io.freshet.plan.read.Indexes;
+import io.freshet.plan.read.Wanted;
+import io.freshet.source.state.KeyEncoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which rows of a snapshot of one table a query may want. A replica may send others too, so the query still tests its condition.
+ *
+ * @param filter over the selected columns. Rows for which it is false or NULL are left out.
+ * @param keys if not null, those under which the rows are stored
+ */
+public record Narrowing(Expr filter, @Nullable List<byte[]> keys) {
+    /** A replica looks them up in one turn of its loop. */
+    private static final int MOST_KEYS = 1024;
+
+    /** Those of which PostgreSQL writes equal values in one way, and as Freshet does. */
+    private static final Set<TypeKind> WRITTEN_ALIKE = Set.of(
+            TypeKind.BOOLEAN, TypeKind.INT2, TypeKind.INT4, TypeKind.INT8, TypeKind.UUID, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+    /**
+     * For a read of these columns, which ascend.
+     *
+     * @param condition over the table's columns, with literals for its constants
+     */
+    public static Narrowing of(TableDef table, int[] columns, Expr condition) {
+        Expr safe = Exprs.and(Exprs.conjuncts(condition).stream().filter(test -> !Conditions.canFail(test)).toList());
+        List<byte[]> keys = switch (pathTo(table, condition)) {
+            case AccessPath.ByKey byKey -> byKey.keys().stream().map(key -> storedKey(table, key)).toList();
+            case AccessPath.Nothing _ -> List.of();
+            default -> null;
+        };
+        return new Narrowing(Exprs.remapColumns(safe, column -> Arrays.binarySearch(columns, column)), keys);
+    }
+
+    /** How a replica finds the rows. */
+    public static AccessPath pathTo(TableDef table, Expr condition) {
+        AccessPath path = Access.choose(condition, Wanted.ALL, new PrimaryKey(table)).path();
+        return path instanceof AccessPath.ByKey byKey && byKey.keys().size() > MOST_KEYS ? AccessPath.SCAN : path;
+    }
+
+    /** A followed table's rows are stored under the text that its server writes for their key. */
+    private static byte[] storedKey(TableDef table, List<Datum> values) {
+        if (table.upstream() == null) {
+            return KeyEncoder.ofPrimaryKey(table).ofValues(values.toArray(Datum[]::new)).toBytes();
+        }
+        RowBuilder key = new RowBuilder();
+        for (int part = 0; part < values.size(); part++) {
+            TypeKind kind = table.columns().get(table.primaryKey().get(part)).type().kind();
+            key.addBytes(ValueType.of(kind.isInteger() ? SqlType.INT8 : SqlType.of(kind)).formatUtf8(values.get(part)));
+        }
+        return key.toBytes();
+    }
+
+    private record PrimaryKey(TableDef table) implements Indexes {
+        @Override
+        public List<SqlType> types() {
+            return table.types();
+        }
+
+        /** The keys of a partitioned table's rows also say which partition they are in. */
+        @Override
+        public List<List<Integer>> hashed() {
+            boolean isKnown = table.upstream() == null
+                    || (!table.heirs().partitioned()
+                            && table.primaryKey().stream()
+                                    .map(column -> table.columns().get(column).type())
+                                    .allMatch(type -> WRITTEN_ALIKE.contains(type.kind()) && type.hasUniqueEncoding()));
+            return isKnown && !table.primaryKey().isEmpty() ? List.of(table.primaryKey()) : List.of();
+        }
+
+        @Override
+        public boolean mayAddHashed() {
+            return false;
+        }
+
+        @Override
+        public List<Ordered> ordered() {
+            return List.of();
+        }
+
+        @Override
+        public boolean knowsTotal() {
+            return false;
+        }
+
+        @Override
+        public long count(AccessPath path) {
+            return path instanceof AccessPath.ByKey byKey ? byKey.keys().size() : Long.MAX_VALUE;
+        }
+    }
+}
