@@ -21,7 +21,7 @@ public record Access(AccessPath path, AccessPath.@Nullable ByKey otherwise) {
     /** Reading so many rows is not worth another index, or a second thought. */
     private static final int FEW_ROWS = 1000;
 
-    /** A guess at how many rows are read for each that has the values which an index lacks. */
+    /** A guess at how many rows are read for each that has the value of a column which an index lacks. */
     private static final int READ_FOR_EACH = 16;
 
     private record Candidate(AccessPath path, long rows, boolean hasAllKeys, boolean mayProveLong) {}
@@ -149,11 +149,12 @@ public record Access(AccessPath path, AccessPath.@Nullable ByKey otherwise) {
             return null;
         }
         AccessPath path = new AccessPath.InOrder(index, found.stretches(), stop);
-        boolean hasAllKeys = fixed.containsAll(keyed);
+        long lacking = keyed.stream().filter(column -> !fixed.contains(column)).count();
+boolean hasAllKeys = lacking == 0;
         long rows = indexes.count(path);
         double untilStop = stop == null
                 ? Double.MAX_VALUE
-                : (double) stop.rows() * found.stretches().size() * (hasAllKeys ? 1 : READ_FOR_EACH);
+                : (double) stop.rows() * found.stretches().size() * Math.pow(READ_FOR_EACH, (double) lacking);
         long read = (long) Math.min((double) rows, untilStop);
         return read > FEW_ROWS && read > indexes.count(AccessPath.SCAN) / LOOKUP_COST
                 ? null

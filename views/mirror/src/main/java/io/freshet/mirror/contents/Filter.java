@@ -69,7 +69,11 @@ public final class Filter {
         return types;
     }
 
-    boolean canFail() {
+    boolean keepsEveryRow() {
+return keyColumns.isEmpty() && evaluator == null;
+}
+
+boolean canFail() {
         return Conditions.canFail(residual);
     }
 

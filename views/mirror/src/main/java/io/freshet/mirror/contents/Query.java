@@ -31,7 +31,7 @@ public record Query(
         Changes added,
         Changes removed,
         @Nullable AccessPath path) {
-    /** An answer is streamed if it would take more of the heap than this. As much again may go to sorting what is loose. */
+    /** An answer is streamed if it would take this much more of the heap than its runs do. As much again may go to sorting what is loose. */
     private static final long MAX_COLLECTED_BYTES = Heap.BYTES / 64;
 
     /** Queries off the loop take turns with an eighth of the heap. */
@@ -39,7 +39,7 @@ public record Query(
 
     private static final Semaphore WORKING_MEMORY = new Semaphore(WORKING_KIB);
 
-    /** A reader's answer of more portions is computed as it is read, unless that may fail. */
+    /** A reader's answer of more portions may be computed as it is read. */
     private static final int FEW_PORTIONS = 2;
 
     public Query(Filter filter, Changes added, Changes removed) {
@@ -75,7 +75,7 @@ public record Query(
         long loose = added.looseBytes() + removed.looseBytes();
         long all = loose + added.runs().stream().mapToLong(Run::rowBytes).sum();
         int needed = (int) Math.min(
-                WORKING_KIB, (Math.min(all, MAX_COLLECTED_BYTES) + 2 * Math.min(loose, MAX_COLLECTED_BYTES)) >> 10);
+                WORKING_KIB, (Math.min(all, MAX_COLLECTED_BYTES + heapBytesOfRuns()) + 2 * Math.min(loose, MAX_COLLECTED_BYTES)) >> 10);
         WORKING_MEMORY.acquireUninterruptibly(needed);
         try {
             return Effort.until(() -> checkWanted(isWanted), () -> attempt(env));
@@ -192,9 +192,14 @@ public record Query(
         return Math.max(left, Batches.PIECE_BYTES);
     }
 
-    private List<RowBatch> answer(Portions portions) {
-        return path != null && portions.size() > FEW_PORTIONS && !filter.canFail()
-                ? portions
-                : portions.collectedIfWithin(MAX_COLLECTED_BYTES);
-    }
+    /** An answer that is streamed keeps its runs on the heap, where nobody counts them. So under a filter it is collected if those are big. */
+private List<RowBatch> answer(Portions portions) {
+long ofRuns = portions.size() > FEW_PORTIONS ? heapBytesOfRuns() : 0;
+boolean streams = path != null && portions.size() > FEW_PORTIONS && (filter.keepsEveryRow() || (!filter.canFail() && ofRuns <= MAX_COLLECTED_BYTES));
+return streams ? portions : portions.collectedIfWithin(MAX_COLLECTED_BYTES + ofRuns);
+}
+
+private long heapBytesOfRuns() {
+return added.runs().stream().mapToLong(Run::heapBytes).sum();
+}
 }

@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import java.util.stream.Stream;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.runs.IndexKey;
 import io.freshet.mirror.runs.Run;
@@ -24,20 +25,20 @@ final class RunSet {
     /** So much is sorted or merged on the loop, in about a millisecond. */
     private static final long LIGHT_BYTES = 256 << 10;
 
-    /** Changes gather until they are a quarter of the view, within these bounds. */
-    private static final long LEAST_SORTED_BYTES = 4 << 10;
+    /** Changes gather until they have the view's size, within these bounds, or until a read needs them sorted. */
+private static final long LEAST_SORTED_BYTES = 4 << 10;
 
-    private static final long MOST_UNSORTED_BYTES = 64 << 10;
+private static final long MOST_UNSORTED_BYTES = LIGHT_BYTES / 4 * 3;
 
     /** A run is merged with those smaller than it when they have so many times its size: while changes come, and once they rest. */
-    private static final double BUSY_RATIO = 3;
+    private static final double BUSY_RATIO = 5;
 
     private static final double RESTING_RATIO = 1 / 8.0;
 
     private final Env env;
     private final RunMemory memory;
     private final Runnable onProgress;
-    private final Deque<RowBatch> unsorted = new ArrayDeque<>();
+    private final Unsorted unsorted = new Unsorted();
 
     /** What other threads are sorting, by the numbers of those jobs. */
     private final Map<Long, List<RowBatch>> sorting = new LinkedHashMap<>();
@@ -49,7 +50,7 @@ final class RunSet {
     private List<Run> runs = List.of();
 
     private List<IndexKey> keys;
-    private long unsortedBytes;
+    
     private long sortingBytes;
     private long rowBytes;
     private long sorts;
@@ -78,11 +79,10 @@ final class RunSet {
         if (changes.isEmpty()) {
             return;
         }
-        Batches.split(changes).forEach(unsorted::add);
-        unsortedBytes += changes.byteSize();
+        unsorted.add(changes);
         quietTicks = 0;
         // Not at once, since subscribers get the changes first.
-        if (!isTidyDue && unsortedBytes > (moreFollow ? memory.sortedBytes() : gatheredBytes())) {
+        if (!isTidyDue && unsorted.byteSize() > (moreFollow ? memory.sortedBytes() : gatheredBytes())) {
             isTidyDue = true;
             env.schedule(Duration.ZERO, () -> {
                 isTidyDue = false;
@@ -110,27 +110,27 @@ final class RunSet {
         return true;
     }
 
-    /**
-     * Gets ready for a read, and says whether that is best made now.
-     *
-     * @param hasKey whether it can pass over unsorted rows quickly
-     */
-    boolean settle(boolean hasKey) {
-        if (unsortedBytes > (hasKey ? LEAST_SORTED_BYTES : 0)) {
-            sortAll();
-            merge();
-        }
-        if (isReleasing || unsortedBytes + sortingBytes <= LIGHT_BYTES) {
+    /** Gets ready for a read, and says whether that is best made now. */
+boolean settle(Filter filter) {
+if (unsorted.byteSize() > (unsorted.suits(filter) ? LIGHT_BYTES : 0)) {
+sortAll();
+merge();
+}
+        if (isReleasing || unsorted.byteSize() + sortingBytes <= LIGHT_BYTES) {
             return true;
         }
         if (awaitedSort < 0) {
-            awaitedSort = sorts + Math.ceilDiv(unsortedBytes, memory.sortedBytes());
+            awaitedSort = sorts + Math.ceilDiv(unsorted.byteSize(), memory.sortedBytes());
         }
         return false;
     }
 
-    Changes snapshot() {
-        List<RowBatch> loose = new ArrayList<>(unsorted);
+    /** Changes that add up to at least the rows that have the filter's key. */
+Changes candidates(Filter filter) {
+List<RowBatch> loose = new ArrayList<>(1);
+if (unsorted.byteSize() > 0) {
+loose.addAll(unsorted.suits(filter) ? List.of(unsorted.mayPass(filter)) : unsorted.all());
+}
         sorting.values().forEach(loose::addAll);
         return new Changes(loose, List.of(), runs);
     }
@@ -140,15 +140,15 @@ final class RunSet {
     }
 
     long byteSize() {
-        return rowBytes + unsortedBytes + sortingBytes;
+        return rowBytes + unsorted.byteSize() + sortingBytes;
     }
 
     long unsortedBytes() {
-        return unsortedBytes;
+        return unsorted.byteSize();
     }
 
     long heapBytes() {
-        return unsortedBytes
+        return unsorted.byteSize()
                 + sortingBytes
                 + runs.stream().mapToLong(Run::heapBytes).sum();
     }
@@ -164,14 +164,17 @@ final class RunSet {
     }
 
     void onTick() {
-        if (++quietTicks > 1 && runs.size() > 1) {
-            merge();
-        }
+        if (++quietTicks > 1) {
+if (unsorted.byteSize() > LEAST_SORTED_BYTES) {
+sortAll();
+}
+merge();
+}
     }
 
     /** Does or starts whatever is due. */
     void tidy() {
-        if (unsortedBytes > gatheredBytes()) {
+        if (unsorted.byteSize() > gatheredBytes()) {
             sortAll();
         }
         for (Run run : idleRuns()) {
@@ -183,8 +186,8 @@ final class RunSet {
     }
 
     void sortAll() {
-        while (unsortedBytes > LIGHT_BYTES && memory.hasThread(RunMemory.Work.SORT, this)) {
-            List<RowBatch> batches = takeUnsorted(memory.sortedBytes());
+        while (unsorted.byteSize() > LIGHT_BYTES && memory.hasThread(RunMemory.Work.SORT, this)) {
+            List<RowBatch> batches = unsorted.take(memory.sortedBytes());
             long bytes = Batches.byteSize(batches);
             long number = ++sorts;
             List<IndexKey> wanted = keys;
@@ -196,8 +199,11 @@ final class RunSet {
                 replace(List.of(), run);
             });
         }
-        if (unsortedBytes > 0 && unsortedBytes <= LIGHT_BYTES) {
-            install(List.of(), Run.of(takeUnsorted(LIGHT_BYTES), keys, memory.onHeap()));
+        if (unsorted.byteSize() > 0 && unsorted.byteSize() <= LIGHT_BYTES) {
+            // Sorting the keys of the rows that remain is cheaper than merging those of all.
+boolean isOutgrown = reserved.isEmpty() && !runs.isEmpty() && rowBytes <= unsorted.byteSize();
+Run sorted = Run.of(unsorted.take(LIGHT_BYTES), isOutgrown ? List.of() : keys, memory.onHeap());
+install(isOutgrown ? runs : List.of(), isOutgrown ? Run.merge(Stream.concat(runs.stream(), Stream.of(sorted)).toList(), keys, memory.onHeap()) : sorted);
         }
     }
 
@@ -211,7 +217,7 @@ final class RunSet {
         install(inputs, result.keeping(keys));
         tidy();
         boolean releases = awaitedSort >= 0
-                && (sorts >= awaitedSort || unsortedBytes <= LIGHT_BYTES)
+                && (sorts >= awaitedSort || unsorted.byteSize() <= LIGHT_BYTES)
                 && sorting.keySet().stream().allMatch(number -> number > awaitedSort);
         awaitedSort = releases ? -1 : awaitedSort;
         isReleasing = releases;
@@ -220,19 +226,10 @@ final class RunSet {
     }
 
     private long gatheredBytes() {
-        return Math.clamp(rowBytes / 4, LEAST_SORTED_BYTES, MOST_UNSORTED_BYTES);
+        return Math.clamp(rowBytes, LEAST_SORTED_BYTES, MOST_UNSORTED_BYTES);
     }
 
-    private List<RowBatch> takeUnsorted(long leastBytes) {
-        List<RowBatch> taken = new ArrayList<>();
-        long bytes = 0;
-        while (!unsorted.isEmpty() && bytes < leastBytes) {
-            taken.add(unsorted.remove());
-            bytes += taken.getLast().byteSize();
-        }
-        unsortedBytes -= bytes;
-        return taken;
-    }
+    
 
     private void merge() {
         List<Run> idle = idleRuns();

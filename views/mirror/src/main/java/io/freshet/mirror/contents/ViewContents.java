@@ -64,18 +64,18 @@ public final class ViewContents {
         return Changes.of(errors);
     }
 
-    /** Changes that add up to the errors and the rows. Taking them copies none. */
-    public Changes snapshot() {
-        return rows.snapshot().plus(errors());
-    }
+    /** Changes that add up to the errors and at least the rows that pass the filter. */
+public Changes candidates(Filter filter) {
+return rows.candidates(filter).plus(errors());
+}
 
     /** Says whether a subscriber's filter is best answered now. If not, rows are being sorted or indexed for it. */
     public boolean prepare(Filter filter) {
         if (filter.keyColumns().isEmpty()) {
-            return rows.settle(false);
-        }
-        HashedKey key = new HashedKey(filter.keyColumns());
-        boolean isSettled = rows.settle(true);
+            return rows.settle(filter);
+}
+HashedKey key = new HashedKey(filter.keyColumns());
+        boolean isSettled = rows.settle(filter);
         return (!indexes.use(key) || rows.isBuilt(key)) && isSettled;
     }
 
@@ -90,14 +90,14 @@ public final class ViewContents {
      */
     public @Nullable CompletableFuture<List<RowBatch>> read(
             Expr condition, Filter filter, Wanted wanted, Changes later, BooleanSupplier isWanted) {
-        if (!rows.settle(!filter.keyColumns().isEmpty())) {
+        if (!rows.settle(filter)) {
             return null;
         }
         Access access = Access.choose(condition, wanted, indexes.offer(filter.types(), true));
         AccessPath path = access.path();
         if (access.otherwise() != null) {
             Optional<CompletableFuture<List<RowBatch>>> soon =
-                    new Query(filter, snapshot(), later, path).runIfLight(env);
+                    new Query(filter, candidates(filter), later, path).runIfLight(env);
             if (soon.isPresent()) {
                 return soon.get();
             }
@@ -112,12 +112,12 @@ public final class ViewContents {
                 return null;
             }
         }
-        return new Query(filter, snapshot(), later, path).run(env, isWanted);
+        return new Query(filter, candidates(filter), later, path).run(env, isWanted);
     }
 
     /** Null while such a read would wait for rows to be sorted. */
     public @Nullable Outlook explain(Expr condition, Filter filter, Wanted wanted) {
-        if (!rows.settle(false)) {
+        if (!rows.settle(filter)) {
             return null;
         }
         Indexes offer = indexes.offer(filter.types(), true);

@@ -161,7 +161,7 @@ final class Audience implements Watcher {
         firstUpdates.clear();
         for (Topic topic : List.copyOf(topics.values())) {
             Filter filter = topic.filter();
-            Query difference = new Query(filter, view.contents().snapshot(), previous.snapshot());
+            Query difference = new Query(filter, view.contents().candidates(filter), previous.candidates(filter));
             SharedAnswer.send(env, difference, moment, topic.subscribers());
         }
     }

@@ -15,12 +15,12 @@ import io.freshet.plan.ViewDef;
  * @param later what changed between the subscriber's frontier and that point
  */
 record Handover(long definition, Changes rows, Changes later) {
-    static Handover of(FollowedView view, Changes later) {
-        return new Handover(view.ref().id(), view.contents().snapshot(), later);
+    static Handover of(FollowedView view, Filter filter, Changes later) {
+        return new Handover(view.ref().id(), view.contents().candidates(filter), later);
     }
 
     Query differenceTo(FollowedView successor, Filter filter) {
-        return new Query(filter, successor.contents().snapshot().plus(later), rows);
+        return new Query(filter, successor.contents().candidates(filter).plus(later), rows);
     }
 
     /** The definition that published a frontier, as far as one with the same columns is still kept. */

@@ -173,7 +173,7 @@ public final class Subscriber implements Subscription, Request {
     private boolean handOver(FollowedView closed, Moment moment) {
         Frontier after = frontier();
         if (handover == null && after != null && isOwn(after, closed.catalog()) && mayResume(closed, moment, after)) {
-            var _ = resume(closed, after, later -> handover = Handover.of(closed, later));
+            var _ = resume(closed, after, later -> handover = Handover.of(closed, filter(), later));
         }
         return ended || leaves(closed.catalog());
     }
@@ -244,7 +244,7 @@ public final class Subscriber implements Subscription, Request {
                     followed,
                     moment,
                     definition.id(),
-                    () -> new Query(filter(), followed.contents().snapshot(), Changes.NONE));
+                    () -> new Query(filter(), followed.contents().candidates(filter()), Changes.NONE));
         } else {
             join(followed, moment, had.definition(), () -> had.differenceTo(followed, filter()));
         }

@@ -16,7 +16,9 @@ final class FileBlocks implements Blocks {
     static final int PAGE_BLOCKS = 1024;
     static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final int LINE_BYTES = 64;
+private static final int TOUCHED_LINES = 4;
+private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final MemorySegment file;
     private final long[] pages;
@@ -51,7 +53,7 @@ final class FileBlocks implements Blocks {
 
     @Override
     public void load(int block, Window into) {
-        long position = file.get(LONG, pages[block / PAGE_BLOCKS] + (long) Long.BYTES * (block % PAGE_BLOCKS));
+        long position = positionOf(block);
         require(position >= 0 && position <= file.byteSize() - HEADER_BYTES);
         long header = file.get(LONG, position);
         int length = (int) header;
@@ -64,7 +66,23 @@ final class FileBlocks implements Blocks {
         into.end = length;
     }
 
-    private void require(boolean isSound) {
+    @Override
+public int touch(int[] blocks, int size) {
+int sum = 0;
+for (int i = 0; i < size; i++) {
+long position = positionOf(blocks[i]);
+for (int line = 0; line < TOUCHED_LINES; line++) {
+sum += file.get(ValueLayout.JAVA_BYTE, Math.clamp(position + (long) line * LINE_BYTES, 0, file.byteSize() - 1));
+}
+}
+return sum;
+}
+
+private long positionOf(int block) {
+return file.get(LONG, pages[block / PAGE_BLOCKS] + (long) Long.BYTES * (block % PAGE_BLOCKS));
+}
+
+private void require(boolean isSound) {
         if (!isSound) {
             DiskException damage = new DiskException("cannot read a view's rows: their scratch file is damaged", null);
             onDamage.accept(damage);

@@ -49,4 +49,14 @@ final class HeapBlocks implements Blocks {
         into.start = starts[block];
         into.end = starts[block + 1];
     }
+
+@Override
+public int touch(int[] blocks, int count) {
+int sum = 0;
+for (int i = 0; i < count; i++) {
+int end = starts[blocks[i] + 1] - 1;
+sum += data[Math.min(starts[blocks[i]], end)] + data[end];
+}
+return sum;
+}
 }

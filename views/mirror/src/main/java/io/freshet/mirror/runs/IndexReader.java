@@ -59,10 +59,7 @@ public final class IndexReader {
         for (int run = 0; run < cursors.length; run++) {
             if (span.from[run] < span.to[run]) {
                 found++;
-                EntryRows rows = new EntryRows(runs.get(run).walk(), key);
-                for (long entry = span.from[run]; entry < span.to[run]; entry++) {
-                    rows.give(cursors[run].moveTo(entry), sink);
-                }
+                new EntryRows(runs.get(run).walk(), key).give(cursors[run], span.from[run], span.to[run], sink);
             }
         }
         return found;

@@ -126,7 +126,7 @@ class ViewContentsTest {
         assertThat(views.stream().mapToLong(view -> view.runs().heapBytes()).sum())
                 .isLessThanOrEqualTo(100_000);
         contents = views.get(51);
-        Changes before = contents.snapshot();
+        Changes before = contents.candidates(Filter.compile(VIEW, Exprs.TRUE));
         add(-1, 50_000, "1", "x".repeat(100));
         assertThat(ids(Exprs.TRUE))
                 .containsExactlyInAnyOrderElementsOf(
@@ -209,7 +209,7 @@ class ViewContentsTest {
     private CompletableFuture<List<RowBatch>> run(Expr condition) {
         Filter filter = Filter.compile(VIEW, condition);
         sim.runUntil(() -> contents.prepare(filter));
-        CompletableFuture<List<RowBatch>> result = new Query(filter, contents.snapshot(), Changes.NONE).run(env);
+        CompletableFuture<List<RowBatch>> result = new Query(filter, contents.candidates(filter), Changes.NONE).run(env);
         sim.runUntil(result::isDone);
         return result;
     }
