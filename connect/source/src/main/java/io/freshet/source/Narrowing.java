@@ -13,7 +13,6 @@ import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.Indexes;
 import io.freshet.plan.read.Wanted;
-import io.freshet.source.state.KeyEncoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +30,16 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys) {
 
     /** Those of which PostgreSQL writes equal values in one way, and as Freshet does. */
     private static final Set<TypeKind> WRITTEN_ALIKE = Set.of(
-            TypeKind.BOOLEAN, TypeKind.INT2, TypeKind.INT4, TypeKind.INT8, TypeKind.UUID, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+            TypeKind.BOOLEAN,
+            TypeKind.INT2,
+            TypeKind.INT4,
+            TypeKind.INT8,
+            TypeKind.UUID,
+            TypeKind.TEXT,
+            TypeKind.VARCHAR,
+            TypeKind.DATE,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ);
 
     /**
      * For a read of these columns, which ascend.
@@ -39,9 +47,12 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys) {
      * @param condition over the table's columns, with literals for its constants
      */
     public static Narrowing of(TableDef table, int[] columns, Expr condition) {
-        Expr safe = Exprs.and(Exprs.conjuncts(condition).stream().filter(test -> !Conditions.canFail(test)).toList());
+        Expr safe = Exprs.and(Exprs.conjuncts(condition).stream()
+                .filter(test -> !Conditions.canFail(test))
+                .toList());
         List<byte[]> keys = switch (pathTo(table, condition)) {
-            case AccessPath.ByKey byKey -> byKey.keys().stream().map(key -> storedKey(table, key)).toList();
+            case AccessPath.ByKey byKey ->
+                byKey.keys().stream().map(key -> storedKey(table, key)).toList();
             case AccessPath.Nothing _ -> List.of();
             default -> null;
         };
@@ -50,19 +61,22 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys) {
 
     /** How a replica finds the rows. */
     public static AccessPath pathTo(TableDef table, Expr condition) {
-        AccessPath path = Access.choose(condition, Wanted.ALL, new PrimaryKey(table)).path();
+        AccessPath path =
+                Access.choose(condition, Wanted.ALL, new PrimaryKey(table)).path();
         return path instanceof AccessPath.ByKey byKey && byKey.keys().size() > MOST_KEYS ? AccessPath.SCAN : path;
     }
 
     /** A followed table's rows are stored under the text that its server writes for their key. */
     private static byte[] storedKey(TableDef table, List<Datum> values) {
-        if (table.upstream() == null) {
-            return KeyEncoder.ofPrimaryKey(table).ofValues(values.toArray(Datum[]::new)).toBytes();
-        }
         RowBuilder key = new RowBuilder();
         for (int part = 0; part < values.size(); part++) {
-            TypeKind kind = table.columns().get(table.primaryKey().get(part)).type().kind();
-            key.addBytes(ValueType.of(kind.isInteger() ? SqlType.INT8 : SqlType.of(kind)).formatUtf8(values.get(part)));
+            SqlType type = table.columns().get(table.primaryKey().get(part)).type();
+            if (table.upstream() == null) {
+                ValueType.of(type.withoutModifier()).key(values.get(part)).addTo(key);
+            } else {
+                key.addBytes(ValueType.of(type.kind().isInteger() ? SqlType.INT8 : SqlType.of(type.kind()))
+                        .formatUtf8(values.get(part)));
+            }
         }
         return key.toBytes();
     }

@@ -22,11 +22,11 @@ public interface SourceReader {
 
     /** Opens a stream of snapshots and changes. A table that the source has never seen reads as empty. */
     default RowStream open(Selection selection) {
-return open(selection, null);
-}
+        return open(selection, null);
+    }
 
-/** The same. With a narrowing, the selection has one table, and its snapshots may lack the rows that that leaves out. */
-RowStream open(Selection selection, @Nullable Narrowing narrowing);
+    /** The same. With a narrowing, the selection has one table, and its snapshots may lack the rows that that leaves out. */
+    RowStream open(Selection selection, @Nullable Narrowing narrowing);
 
     /** Reads the whole rows that changed in {@code (after, upto]}, in log order. The stream closes after the read. */
     Stream log(long after, long upto, Sink<List<LoggedChange>> sink);

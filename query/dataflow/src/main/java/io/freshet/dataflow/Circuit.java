@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import java.util.Set;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -41,6 +40,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** One range's operators, wired as a program says and sorted into stages. */
@@ -54,7 +54,7 @@ final class Circuit {
     private record Part(Operator operator, StateStore store) {}
 
     private final KeyRange here;
-private final Set<Node> growing;
+    private final Set<Node> growing;
     private final List<Part> parts = new ArrayList<>();
     private final Workspace workspace;
     private final List<Stage> stages;
@@ -65,8 +65,8 @@ private final Set<Node> growing;
     private final ClockOperator clock;
 
     Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions, Set<Node> growing) {
-this.here = here;
-this.growing = growing;
+        this.here = here;
+        this.growing = growing;
         this.workspace = workspace;
         this.clock = new ClockOperator(workspace.store());
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new Outbox(here.count())))
@@ -109,12 +109,12 @@ this.growing = growing;
     }
 
     /** Stops an operator that has done all its work, and frees its state. */
-void discard(Operator operator) {
-operator.stop();
-parts.stream().filter(part -> part.operator.equals(operator)).forEach(part -> part.store.discard());
-}
+    void discard(Operator operator) {
+        operator.stop();
+        parts.stream().filter(part -> part.operator.equals(operator)).forEach(part -> part.store.discard());
+    }
 
-/** Gives a source rows that are laid out like this. */
+    /** Gives a source rows that are laid out like this. */
     void feed(Node source, Layout layout, RowBatch rows) {
         Operator operator = operatorOf(source);
         layout.decode(rows, chunk -> {
@@ -190,7 +190,8 @@ parts.stream().filter(part -> part.operator.equals(operator)).forEach(part -> pa
                         columns,
                         workspace);
             case Op.Aggregate aggregate ->
-                new AggregateOperator(aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
+                new AggregateOperator(
+                        aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
             case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
             case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
             case Op.Threshold threshold ->

@@ -1,8 +1,8 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.IndexOperator;
 import io.freshet.dataflow.operator.JoinOperator;
 import io.freshet.dataflow.operator.Operator;
@@ -34,7 +34,15 @@ final class InputEnds {
             Node node = step.node();
             boolean inherits = growing.containsAll(node.inputs());
             boolean grows = switch (node.op()) {
-                case Op.Source _, Op.Constant _, Op.Filter _, Op.Project _, Op.Lookup _, Op.Expand _, Op.Union _, Op.Index _, Op.Boundary _ -> inherits;
+                case Op.Source _,
+                        Op.Constant _,
+                        Op.Filter _,
+                        Op.Project _,
+                        Op.Lookup _,
+                        Op.Expand _,
+                        Op.Union _,
+                        Op.Index _,
+                        Op.Boundary _ -> inherits;
                 case Op.Join join -> inherits && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI);
                 case Op.Aggregate _ -> !hasLoop(program);
                 default -> false;
@@ -76,8 +84,8 @@ final class InputEnds {
     private void complete(Node node) {
         Operator operator = circuit.operatorOf(node);
         if (operator instanceof HoldingOperator holding) {
-holding.flush();
-}
+            holding.flush();
+        }
         if (operator instanceof IndexOperator index) {
             index.end();
             return;

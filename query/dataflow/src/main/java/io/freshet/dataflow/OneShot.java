@@ -76,11 +76,11 @@ public final class OneShot {
         }
 
         /** The number of operators. */
-public int size() {
-return program.steps().size();
-}
+        public int size() {
+            return program.steps().size();
+        }
 
-private Source sourceOf(Plan leaf) {
+        private Source sourceOf(Plan leaf) {
             return Check.notNull(sources.get(leaf), "a scan of the query");
         }
     }
@@ -88,7 +88,8 @@ private Source sourceOf(Plan leaf) {
     /** @param keepsErrors lets the result's rows hold ERROR values, for a caller that may not need them all */
     public OneShot(Compiled compiled, Limits limits, boolean keepsErrors) {
         this.compiled = compiled;
-        this.range = new RunningRange(compiled.program, compiled.profiler, ONE_VIEW, KeyRange.ALL, limits, compiled.growing);
+        this.range =
+                new RunningRange(compiled.program, compiled.profiler, ONE_VIEW, KeyRange.ALL, limits, compiled.growing);
         this.ends = new InputEnds(compiled.program, range.circuit());
         range.results().keepErrorsApart(keepsErrors);
     }

@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import java.util.Set;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.Allowance;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Runs passes. A stage is flushed only while no range has reported unfinished work in this pass, so that operators
@@ -47,11 +47,12 @@ final class RunningRange implements RangeDataflow {
     private boolean isFree;
 
     RunningRange(Program program, List<Long> viewIds, KeyRange here, Limits limits) {
-this(program, new Profiler(program, viewIds), viewIds, here, limits, Set.of());
-}
+        this(program, new Profiler(program, viewIds), viewIds, here, limits, Set.of());
+    }
 
-/** @param growing the nodes that are known never to take a row back */
-RunningRange(Program program, Profiler profiler, List<Long> viewIds, KeyRange here, Limits limits, Set<Node> growing) {
+    /** @param growing the nodes that are known never to take a row back */
+    RunningRange(
+            Program program, Profiler profiler, List<Long> viewIds, KeyRange here, Limits limits, Set<Node> growing) {
         this.program = program;
         this.viewIds = viewIds;
         this.limits = limits;
@@ -72,12 +73,12 @@ RunningRange(Program program, Profiler profiler, List<Long> viewIds, KeyRange he
     }
 
     Circuit circuit() {
-return circuit;
-}
+        return circuit;
+    }
 
-Results results() {
-return results;
-}
+    Results results() {
+        return results;
+    }
 
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");

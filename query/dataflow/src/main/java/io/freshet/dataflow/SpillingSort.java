@@ -41,7 +41,12 @@ public final class SpillingSort {
         for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
             key.clear();
             for (int i = 0; i < keys.size(); i++) {
-                orders.get(i).appendSortKey(row.data(), RowFormat.skip(row.data(), row.offset(), keys.get(i).column()), key);
+                orders.get(i)
+                        .appendSortKey(
+                                row.data(),
+                                RowFormat.skip(
+                                        row.data(), row.offset(), keys.get(i).column()),
+                                key);
             }
             TreeKeys.appendRow(key, row.data(), row.offset(), row.length());
             bag.add(key, row.diff());

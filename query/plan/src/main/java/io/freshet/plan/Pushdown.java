@@ -1,9 +1,9 @@
 package io.freshet.plan;
 
-import io.freshet.expr.function.Builtins;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.function.Builtins;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +32,8 @@ public final class Pushdown {
             case Plan.Filter filter
             when filter.predicate().equals(Exprs.FALSE)
                     && filter.find(Plan.RecursiveScan.class).isEmpty() -> new Plan.Values(filter.types(), List.of());
-            case Plan.Filter filter -> whatIsLeft(push(filter.input(), plus(conditions, filter.predicate())), filter.predicate());
+            case Plan.Filter filter ->
+                whatIsLeft(push(filter.input(), plus(conditions, filter.predicate())), filter.predicate());
             case Plan.Project project -> project.mapInputs(input -> push(input, below(conditions, project.outputs())));
             case Plan.Aggregate aggregate
             when !aggregate.keys().isEmpty() ->
@@ -51,30 +52,37 @@ public final class Pushdown {
     }
 
     private static Plan whatIsLeft(Plan input, Expr predicate) {
-List<Expr> tests = Exprs.conjuncts(predicate);
-List<Expr> left = tests.stream()
-.filter(test -> !Exprs.anyMatch(test, Expr.Param.class::isInstance) || !isSafe(test) || !holdsOf(input, test))
-.toList();
-return left.size() == tests.size() ? new Plan.Filter(input, predicate) : left.isEmpty() ? input : new Plan.Filter(input, Exprs.and(left));
-}
+        List<Expr> tests = Exprs.conjuncts(predicate);
+        List<Expr> left = tests.stream()
+                .filter(test ->
+                        !Exprs.anyMatch(test, Expr.Param.class::isInstance) || !isSafe(test) || !holdsOf(input, test))
+                .toList();
+        return left.size() == tests.size()
+                ? new Plan.Filter(input, predicate)
+                : left.isEmpty() ? input : new Plan.Filter(input, Exprs.and(left));
+    }
 
-/** Whether every row has passed this test at its scan. */
-private static boolean holdsOf(Plan node, Expr test) {
-return switch (node) {
-case Plan.Filter(Plan input, Expr predicate) -> input.inputs().isEmpty() ? Exprs.conjuncts(predicate).contains(test) : holdsOf(input, test);
-case Plan.Project project -> below(List.of(test), project.outputs()).stream().anyMatch(moved -> holdsOf(project.input(), moved));
-case Plan.TopK top -> top.isFence() && holdsOf(top.input(), test);
-case Plan.Join join -> {
-int width = join.left().types().size();
-yield Exprs.columns(test).length() <= width
-? join.kind() != JoinKind.FULL && holdsOf(join.left(), test)
-: join.kind() == JoinKind.INNER && Exprs.columns(test).nextSetBit(0) >= width && holdsOf(join.right(), Exprs.shiftColumns(test, -width));
-}
-default -> false;
-};
-}
+    /** Whether every row has passed this test at its scan. */
+    private static boolean holdsOf(Plan node, Expr test) {
+        return switch (node) {
+            case Plan.Filter(Plan input, Expr predicate) ->
+                input.inputs().isEmpty() ? Exprs.conjuncts(predicate).contains(test) : holdsOf(input, test);
+            case Plan.Project project ->
+                below(List.of(test), project.outputs()).stream().anyMatch(moved -> holdsOf(project.input(), moved));
+            case Plan.TopK top -> top.isFence() && holdsOf(top.input(), test);
+            case Plan.Join join -> {
+                int width = join.left().types().size();
+                yield Exprs.columns(test).length() <= width
+                        ? join.kind() != JoinKind.FULL && holdsOf(join.left(), test)
+                        : join.kind() == JoinKind.INNER
+                                && Exprs.columns(test).nextSetBit(0) >= width
+                                && holdsOf(join.right(), Exprs.shiftColumns(test, -width));
+            }
+            default -> false;
+        };
+    }
 
-private static Plan push(Plan.Join join, List<Expr> above) {
+    private static Plan push(Plan.Join join, List<Expr> above) {
         int width = join.left().types().size();
         JoinKind kind = join.kind();
         // What holds of every pair that matches. Above an outer join, a condition may hold of padded rows instead.
@@ -139,8 +147,11 @@ private static Plan push(Plan.Join join, List<Expr> above) {
         return !Exprs.columns(condition).isEmpty()
                 && switch (condition) {
                     case Expr.Column _ -> true;
-case Expr.Call call when call.name().equals(Builtins.ANY) && call.arguments().getFirst().equals(Exprs.text("=")) ->
-call.arguments().get(1) instanceof Expr.Column && Exprs.columns(call.arguments().getLast()).isEmpty();
+                    case Expr.Call call
+                    when call.name().equals(Builtins.ANY)
+                            && call.arguments().getFirst().equals(Exprs.text("=")) ->
+                        call.arguments().get(1) instanceof Expr.Column
+                                && Exprs.columns(call.arguments().getLast()).isEmpty();
                     case Expr.Compare _, Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _ ->
                         condition.children().stream()
                                 .allMatch(part ->

@@ -75,12 +75,12 @@ record Read(
     }
 
     @Override
-public boolean needsConfirmation() {
-return pinned == null;
-}
+    public boolean needsConfirmation() {
+        return pinned == null;
+    }
 
-@Override
-public SqlState whenOutlived() {
+    @Override
+    public SqlState whenOutlived() {
         return pinned == null ? SqlState.UNDEFINED_TABLE : SqlState.SERIALIZATION_FAILURE;
     }
 

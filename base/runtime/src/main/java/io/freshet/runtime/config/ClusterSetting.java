@@ -123,7 +123,7 @@ public final class ClusterSetting<T> {
 
     public static final ClusterSetting<Long> MIRROR_BACKLOG_BYTES = bytes("mirror.backlog_bytes", HEAP / 8);
     public static final ClusterSetting<Long> GATEWAY_QUERY_DISK_BYTES = bytes("gateway.query_disk_bytes", 4 * HEAP);
-public static final ClusterSetting<Switch> GATEWAY_THROTTLE = choice("gateway.throttle", Switch.ON);
+    public static final ClusterSetting<Switch> GATEWAY_THROTTLE = choice("gateway.throttle", Switch.ON);
     public static final ClusterSetting<Long> GATEWAY_LOOPS =
             count("gateway.loops", Math.clamp(CORES / 2, 1, Math.clamp(CORES / 5, 4, 8)), 1, 1024);
 

@@ -1,14 +1,14 @@
 package io.freshet.source.client;
 
-import io.freshet.source.wire.ReadProtocol;
-import org.jspecify.annotations.Nullable;
-import io.freshet.source.Narrowing;
 import io.freshet.core.KeyRange;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
+import io.freshet.source.Narrowing;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
+import io.freshet.source.wire.ReadProtocol;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a source from its replicas. A capture node has many, which are told apart by their sources' names. */
 public final class ReplicaReader implements SourceReader {
@@ -27,7 +27,7 @@ public final class ReplicaReader implements SourceReader {
 
     @Override
     public RowStream open(Selection selection, @Nullable Narrowing narrowing) {
-return new ReplicaStream(env, source, new ReadProtocol.Select(selection, narrowing));
+        return new ReplicaStream(env, source, new ReadProtocol.Select(selection, narrowing));
     }
 
     @Override

@@ -35,10 +35,10 @@ final class ReplicaStream implements SourceReader.RowStream {
     private boolean closed;
 
     ReplicaStream(Env env, String source, Selection selection) {
-this(env, source, new ReadProtocol.Select(selection));
-}
+        this(env, source, new ReadProtocol.Select(selection));
+    }
 
-ReplicaStream(Env env, String source, ReadProtocol.Select opening) {
+    ReplicaStream(Env env, String source, ReadProtocol.Select opening) {
         this.env = env;
         this.gate = new ReplayGate(env, source, ReadProtocol.PROTOCOL, () -> opening);
     }

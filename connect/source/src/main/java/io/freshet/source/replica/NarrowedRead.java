@@ -28,7 +28,9 @@ final class NarrowedRead {
     private final int width;
 
     private NarrowedRead(Narrowing narrowing) {
-        this.keys = narrowing.keys() == null ? null : narrowing.keys().stream().map(Slice::of).collect(Collectors.toSet());
+        this.keys = narrowing.keys() == null
+                ? null
+                : narrowing.keys().stream().map(Slice::of).collect(Collectors.toSet());
         this.filter = narrowing.filter().equals(Exprs.TRUE) ? null : Evaluator.compile(narrowing.filter());
         this.width = Exprs.columns(narrowing.filter()).length();
     }
@@ -67,7 +69,8 @@ final class NarrowedRead {
         }
         List<SourceReader.TableRows> passed = new ArrayList<>();
         for (SourceReader.TableRows part : chunk) {
-            Vector verdicts = filter.evaluate(part.rows().toColumns(width), part.rows().size());
+            Vector verdicts =
+                    filter.evaluate(part.rows().toColumns(width), part.rows().size());
             RowBatch.Builder rows = RowBatch.builder();
             RowBatch.Cursor row = part.rows().cursor();
             for (int i = 0; row.next(); i++) {

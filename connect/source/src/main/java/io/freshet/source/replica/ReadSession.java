@@ -1,9 +1,9 @@
 package io.freshet.source.replica;
 
-import io.freshet.source.Narrowing;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.Narrowing;
 import io.freshet.source.log.Projector;
 import io.freshet.source.wire.ReadProtocol;
 import io.freshet.storage.SpillingMap;
@@ -30,11 +30,11 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private final EntryReader entries;
     private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
     private @Nullable Projector projector;
-    
-/** Only a query has one. Its work gives way to that for views. */
-private @Nullable Narrowing narrowing;
 
-private @Nullable ActiveRead active;
+    /** Only a query has one. Its work gives way to that for views. */
+    private @Nullable Narrowing narrowing;
+
+    private @Nullable ActiveRead active;
     private long watched = NOT_WATCHING;
     /** Whether a step is on another thread, or the next is scheduled. */
     private boolean busy;
@@ -60,9 +60,9 @@ private @Nullable ActiveRead active;
     public void onMessage(ReadProtocol.Request request) {
         switch (request) {
             case ReadProtocol.Select select -> {
-projector = new Projector(select.selection());
-narrowing = select.narrowing();
-}
+                projector = new Projector(select.selection());
+                narrowing = select.narrowing();
+            }
             case ReadProtocol.Watch watch -> {
                 watched = watch.position();
                 reportProgress();
@@ -189,10 +189,10 @@ narrowing = select.narrowing();
             when work.heavy() -> {
                 busy = true;
                 if (narrowing == null) {
-env.offload(work.work(), this::resume);
-} else {
-env.offloadBulk(work.work(), this::resume);
-}
+                    env.offload(work.work(), this::resume);
+                } else {
+                    env.offloadBulk(work.work(), this::resume);
+                }
             }
             case ActiveRead.Work work -> work.work().get().ifPresent(this::send);
         }
@@ -223,7 +223,14 @@ env.offloadBulk(work.work(), this::resume);
         Projector selected = Check.notNull(projector, "the stream's selection");
         return switch (read) {
             case ReadProtocol.ReadSnapshot snapshot ->
-                new SnapshotRead(snapshot, selected, NarrowedRead.of(narrowing), replica.database(), replica.storage(), env.disk(), entries);
+                new SnapshotRead(
+                        snapshot,
+                        selected,
+                        NarrowedRead.of(narrowing),
+                        replica.database(),
+                        replica.storage(),
+                        env.disk(),
+                        entries);
             case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
             case ReadProtocol.ReadLog whole -> new LogRead(entries.walk(whole.range()), replica.database());
         };

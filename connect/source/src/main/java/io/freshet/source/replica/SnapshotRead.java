@@ -50,7 +50,7 @@ final class SnapshotRead implements ActiveRead {
 
     private final long position;
     private final Projector projector;
-private final NarrowedRead narrowed;
+    private final NarrowedRead narrowed;
     private final List<TableView> tables = new ArrayList<>();
     private final Long2ObjectMap<Overlay> oldRows = new Long2ObjectOpenHashMap<>();
     private final LogWalk laterChanges;
@@ -66,13 +66,15 @@ private final NarrowedRead narrowed;
 
     SnapshotRead(
             ReadProtocol.ReadSnapshot read,
-            Projector projector, NarrowedRead narrowed, Database database,
+            Projector projector,
+            NarrowedRead narrowed,
+            Database database,
             Storage storage,
             Disk disk,
             EntryReader entries) {
         KeyRange range = projector.selection().range();
         this.narrowed = narrowed;
-this.storage = storage;
+        this.storage = storage;
         this.disk = disk;
         this.position = read.upto();
         this.projector = projector;

@@ -1,9 +1,9 @@
 package io.freshet.source.wire;
 
-import io.freshet.source.Narrowing;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.source.Narrowing;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import io.freshet.source.log.CommittedEntry;
@@ -33,10 +33,10 @@ public final class ReadProtocol {
     /** Sets what the link's snapshots and changes are about. */
     @Tag(1)
     public record Select(Selection selection, @Nullable Narrowing narrowing) implements Request {
-public Select(Selection selection) {
-this(selection, null);
-}
-}
+        public Select(Selection selection) {
+            this(selection, null);
+        }
+    }
 
     /** Asks for {@link Progress} until this position has been replayed. It replaces an earlier watch. */
     @Tag(2)

@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.core.row.RowFormat;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
@@ -49,15 +48,13 @@ public final class IndexOperator extends Operator {
     private final List<Listener> listeners = new ArrayList<>();
     private final List<KeyWatcher> watchers = new ArrayList<>();
 
-/** What each join does when no more rows will come. */
-private final List<Runnable> onEnd = new ArrayList<>(1);
+    /** What each join does when no more rows will come. */
+    private final List<Runnable> onEnd = new ArrayList<>(1);
 
-/** How many joins have had their other sides end, and how many have ended themselves. */
-private int unsearched;
+    /** How many joins have had their other sides end, and how many have ended themselves. */
+    private int unsearched;
 
-private int released;
-
-
+    private int released;
 
     /** {@code isUnique} is a hint that a key has one row at most, between steps. */
     public IndexOperator(Op.Index index, boolean isUnique, Columns columns, Workspace workspace) {
@@ -81,8 +78,8 @@ private int released;
             }
             PackedRows packed = packing.pack(chunk, scratch);
             if (isSearched() || !watchers.isEmpty()) {
-rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
-}
+                rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
+            }
             Update update = new Update(chunk, packed, store(chunk, packed, scratch));
             for (int i = listeners.size() - 1; i >= 0; i--) {
                 listeners.get(i).changed(update);
@@ -92,31 +89,31 @@ rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size())
 
     /** Adds a join, which must not feed any that was added before. */
     void listen(Listener listener, Runnable ended) {
-listeners.add(listener);
-onEnd.add(ended);
-if (isUnique && listeners.size() > 1) {
-rows.expectRepeatedSearches();
-}
-}
+        listeners.add(listener);
+        onEnd.add(ended);
+        if (isUnique && listeners.size() > 1) {
+            rows.expectRepeatedSearches();
+        }
+    }
 
-/** Says that no more rows will come. Only a one-off query knows that. */
-public void end() {
-onEnd.forEach(Runnable::run);
-}
+    /** Says that no more rows will come. Only a one-off query knows that. */
+    public void end() {
+        onEnd.forEach(Runnable::run);
+    }
 
-/** One of its joins will search it no more. Once none will, it stores only the rows whose keys are watched. */
-void stopSearching() {
-unsearched++;
-}
+    /** One of its joins will search it no more. Once none will, it stores only the rows whose keys are watched. */
+    void stopSearching() {
+        unsearched++;
+    }
 
-/** One of its joins has ended. Returns whether it was the last. */
-boolean release() {
-return ++released == listeners.size();
-}
+    /** One of its joins has ended. Returns whether it was the last. */
+    boolean release() {
+        return ++released == listeners.size();
+    }
 
-private boolean isSearched() {
-return unsearched < listeners.size();
-}
+    private boolean isSearched() {
+        return unsearched < listeners.size();
+    }
 
     void watchKeys(KeyWatcher watcher) {
         watchers.add(watcher);

@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator;
 
-import java.util.List;
 import static io.freshet.dataflow.state.StateStore.NONE;
 
 import io.freshet.core.Hashing;
@@ -16,6 +15,7 @@ import io.freshet.dataflow.state.RowIndex.KeyChange;
 import io.freshet.dataflow.state.Tally;
 import io.freshet.plan.JoinKind;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JoinOperator extends HoldingOperator {
     private final JoinKind kind;
-private final List<IndexOperator> indexes;
+    private final List<IndexOperator> indexes;
     private final RowIndex left;
     private final RowIndex right;
     private final Sieve leftSieve;
@@ -71,16 +71,16 @@ private final List<IndexOperator> indexes;
         }
         leftIndex.listen(update -> unlessStopped(() -> leftChanged(update)), rightIndex::stopSearching);
         rightIndex.listen(update -> unlessStopped(() -> rightChanged(update)), () -> {
-flush();
-leftIndex.stopSearching();
-});
-this.indexes = List.of(leftIndex, rightIndex);
-}
+            flush();
+            leftIndex.stopSearching();
+        });
+        this.indexes = List.of(leftIndex, rightIndex);
+    }
 
-/** Says that it has ended, and returns the indexes that no other join needs either. */
-public List<IndexOperator> release() {
-return indexes.stream().filter(IndexOperator::release).toList();
-}
+    /** Says that it has ended, and returns the indexes that no other join needs either. */
+    public List<IndexOperator> release() {
+        return indexes.stream().filter(IndexOperator::release).toList();
+    }
 
     @Override
     public void accept(Chunk changes) {

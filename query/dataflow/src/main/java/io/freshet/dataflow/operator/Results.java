@@ -20,10 +20,10 @@ public final class Results {
     /** Each entry is a view's place and then a row, or the complement of the place and then an error. */
     private final Tally tally;
 
-private final StateStore store;
+    private final StateStore store;
 
-/** The same tally, unless errors are kept apart. */
-private Tally errors;
+    /** The same tally, unless errors are kept apart. */
+    private Tally errors;
 
     private final RowBuilder entry = new RowBuilder();
     private final int maxRowBytes;
@@ -33,26 +33,30 @@ private Tally errors;
     public Results(StateStore store, int maxRowBytes) {
         this.maxRowBytes = maxRowBytes;
         this.store = store;
-this.tally = store.tally();
-this.errors = tally;
+        this.tally = store.tally();
+        this.errors = tally;
     }
 
     /**
- * From now on errors are not taken with the rows, so that a reader can know of them first.
- *
- * @param inRows whether an ERROR in a result's column stays there, for the reader to raise if it needs that row
- */
-public void keepErrorsApart(boolean inRows) {
-errors = store.tally();
-keepsErrors = inRows;
-}
+     * From now on errors are not taken with the rows, so that a reader can know of them first.
+     *
+     * @param inRows whether an ERROR in a result's column stays there, for the reader to raise if it needs that row
+     */
+    public void keepErrorsApart(boolean inRows) {
+        errors = store.tally();
+        keepsErrors = inRows;
+    }
 
-/** Removes the first of those errors, if there is one. */
-public RowBatch takeErrorApart() {
-long diff = errors.take(entry);
-int start = diff == 0 ? 0 : RowFormat.skip(entry.data(), 0);
-return diff == 0 ? RowBatch.EMPTY : RowBatch.builder().add(diff, entry.data(), start, entry.length() - start).build();
-}
+    /** Removes the first of those errors, if there is one. */
+    public RowBatch takeErrorApart() {
+        long diff = errors.take(entry);
+        int start = diff == 0 ? 0 : RowFormat.skip(entry.data(), 0);
+        return diff == 0
+                ? RowBatch.EMPTY
+                : RowBatch.builder()
+                        .add(diff, entry.data(), start, entry.length() - start)
+                        .build();
+    }
 
     boolean keepsErrors() {
         return keepsErrors;

@@ -16,10 +16,16 @@ import java.util.function.LongSupplier;
  * @param setting the one that says so
  */
 public record Overflow(
-        ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes, String setting) {
-public Overflow(ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes) {
-this(scratch, background, roomBytes, structureBytes, diskBytes, "worker.range_disk_bytes");
-}
+        ScratchFiles scratch,
+        Executor background,
+        LongSupplier roomBytes,
+        long structureBytes,
+        long diskBytes,
+        String setting) {
+    public Overflow(
+            ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes) {
+        this(scratch, background, roomBytes, structureBytes, diskBytes, "worker.range_disk_bytes");
+    }
 
     /** Other nodes may share the disk, and their logs can't wait. */
     private static final long DISK_RESERVE_BYTES = 1L << 30;
@@ -34,8 +40,7 @@ this(scratch, background, roomBytes, structureBytes, diskBytes, "worker.range_di
         if (fileBytes > diskBytes) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the query needs more than its limit of " + (diskBytes >> 20)
-                            + " MB of disk (" + setting + ")");
+                    "the query needs more than its limit of " + (diskBytes >> 20) + " MB of disk (" + setting + ")");
         }
     }
 

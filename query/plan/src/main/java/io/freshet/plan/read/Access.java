@@ -58,8 +58,11 @@ public record Access(AccessPath path, AccessPath.@Nullable ByKey otherwise) {
             return of(byAllKeys == null ? AccessPath.SCAN : byAllKeys);
         }
         if (byAllKeys == null) {
-            return of(best.rows > FEW_ROWS && best.rows > indexes.count(AccessPath.SCAN) / 2 ? AccessPath.SCAN : best.path);
-}
+            return of(
+                    best.rows > FEW_ROWS && best.rows > indexes.count(AccessPath.SCAN) / 2
+                            ? AccessPath.SCAN
+                            : best.path);
+        }
         return best.mayProveLong ? new Access(best.path, byAllKeys) : of(byAllKeys);
     }
 
@@ -82,7 +85,8 @@ public record Access(AccessPath path, AccessPath.@Nullable ByKey otherwise) {
             AccessPath.ByKey path = keyed.containsAll(columns) ? byKey(condition, columns) : null;
             if (path != null) {
                 boolean hasAllKeys = columns.size() == keyed.size();
-                boolean isUnrivalled = hasAllKeys && candidates.isEmpty() && path.keys().size() <= 2;
+                boolean isUnrivalled =
+                        hasAllKeys && candidates.isEmpty() && path.keys().size() <= 2;
                 candidates.add(new Candidate(path, isUnrivalled ? 0 : indexes.count(path), hasAllKeys, false));
             }
         }
@@ -150,7 +154,7 @@ public record Access(AccessPath path, AccessPath.@Nullable ByKey otherwise) {
         }
         AccessPath path = new AccessPath.InOrder(index, found.stretches(), stop);
         long lacking = keyed.stream().filter(column -> !fixed.contains(column)).count();
-boolean hasAllKeys = lacking == 0;
+        boolean hasAllKeys = lacking == 0;
         long rows = indexes.count(path);
         double untilStop = stop == null
                 ? Double.MAX_VALUE

@@ -43,14 +43,14 @@ public final class Conditions {
     }
 
     /** A condition with another that can't fail, and that only saves work. It is left out if it could hide a row on which the first fails. */
-public static Expr narrowed(Expr condition, Expr saving) {
-if (saving.equals(Exprs.TRUE) || canFail(condition)) {
-return condition;
-}
-return saving.equals(Exprs.FALSE) ? saving : Exprs.and(condition, saving);
-}
+    public static Expr narrowed(Expr condition, Expr saving) {
+        if (saving.equals(Exprs.TRUE) || canFail(condition)) {
+            return condition;
+        }
+        return saving.equals(Exprs.FALSE) ? saving : Exprs.and(condition, saving);
+    }
 
-/** {@code column = ANY (constant array)} as the OR that it stands for, and any other test as it is. */
+    /** {@code column = ANY (constant array)} as the OR that it stands for, and any other test as it is. */
     static Expr spelledOut(Expr test) {
         if (!(test instanceof Expr.Call(String name, List<Expr> arguments, var _))
                 || !name.equals(Builtins.ANY)

@@ -36,7 +36,8 @@ public record KeyLink(End from, End to) {
         return search.operators > MOST_OPERATORS
                 ? List.of()
                 : search.links.stream()
-                        .filter(link -> search.uses.getOrDefault(link.to.leaf, 0) == 1 && !link.from.leaf.equals(link.to.leaf))
+                        .filter(link ->
+                                search.uses.getOrDefault(link.to.leaf, 0) == 1 && !link.from.leaf.equals(link.to.leaf))
                         .distinct()
                         .toList();
     }
@@ -80,16 +81,21 @@ public record KeyLink(End from, End to) {
         private void addLinksOf(Plan node) {
             if (node instanceof Plan.Filter(Plan input, Expr predicate)) {
                 addLinks(input, predicate, 0);
-            } else if (node instanceof Plan.Join(JoinKind kind, Plan left, Plan right, Expr condition) && kind != JoinKind.FULL) {
+            } else if (node instanceof Plan.Join(JoinKind kind, Plan left, Plan right, Expr condition)
+                    && kind != JoinKind.FULL) {
                 boolean keepsLeft = kind == JoinKind.LEFT || kind == JoinKind.ANTI;
-                addLinks(new Plan.Join(JoinKind.INNER, left, right, condition), condition, keepsLeft ? left.types().size() : 0);
+                addLinks(
+                        new Plan.Join(JoinKind.INNER, left, right, condition),
+                        condition,
+                        keepsLeft ? left.types().size() : 0);
             }
         }
 
         /** Rows of the input that fail the condition are dropped, but for its columns before {@code firstDropped}. */
         private void addLinks(Plan input, Expr condition, int firstDropped) {
             for (Expr test : Exprs.conjuncts(condition)) {
-                if (test instanceof Expr.Compare(Comparison operator, Expr.Column a, Expr.Column b) && operator == Comparison.EQUAL) {
+                if (test instanceof Expr.Compare(Comparison operator, Expr.Column a, Expr.Column b)
+                        && operator == Comparison.EQUAL) {
                     addLink(input, a, b, firstDropped);
                     addLink(input, b, a, firstDropped);
                 }
@@ -99,7 +105,10 @@ public record KeyLink(End from, End to) {
         private void addLink(Plan input, Expr.Column source, Expr.Column target, int firstDropped) {
             End from = originOf(input, source.index(), false);
             End to = target.index() < firstDropped ? null : originOf(input, target.index(), true);
-            if (from != null && to != null && isAlike(from.type(), source.type()) && isAlike(to.type(), target.type())) {
+            if (from != null
+                    && to != null
+                    && isAlike(from.type(), source.type())
+                    && isAlike(to.type(), target.type())) {
                 links.add(new KeyLink(from, to));
             }
         }
@@ -118,18 +127,24 @@ public record KeyLink(End from, End to) {
         return switch (node) {
             case Plan.SystemScan _, Plan.TableScan _, Plan.ViewScan _ -> new End(node, column);
             case Plan.Filter filter -> originOf(filter.input(), column, forDropping);
-            case Plan.Project project when project.outputs().get(column) instanceof Expr.Column below ->
+            case Plan.Project project
+            when project.outputs().get(column) instanceof Expr.Column below ->
                 originOf(project.input(), below.index(), forDropping);
-            case Plan.Aggregate aggregate when column < aggregate.keys().size() && aggregate.keys().get(column) instanceof Expr.Column below ->
+            case Plan.Aggregate aggregate
+            when column < aggregate.keys().size() && aggregate.keys().get(column) instanceof Expr.Column below ->
                 originOf(aggregate.input(), below.index(), forDropping);
-            case Plan.TopK top when column < top.input().types().size() && (!forDropping || top.isFence() || top.partition().contains(column)) ->
+            case Plan.TopK top
+            when column < top.input().types().size()
+                    && (!forDropping || top.isFence() || top.partition().contains(column)) ->
                 originOf(top.input(), column, forDropping);
             case Plan.Join join -> {
                 int width = join.left().types().size();
                 boolean isPadded = join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && column >= width);
                 yield forDropping && isPadded
                         ? null
-                        : column < width ? originOf(join.left(), column, forDropping) : originOf(join.right(), column - width, forDropping);
+                        : column < width
+                                ? originOf(join.left(), column, forDropping)
+                                : originOf(join.right(), column - width, forDropping);
             }
             default -> null;
         };

@@ -26,11 +26,12 @@ public final class KeyLists {
     }
 
     /** Whether {@link #of} has lists for some column. */
-public static boolean fixesAnyColumn(Expr condition) {
-return !columnsWith(condition, (_, value) -> Exprs.columns(value).isEmpty()).isEmpty();
-}
+    public static boolean fixesAnyColumn(Expr condition) {
+        return !columnsWith(condition, (_, value) -> Exprs.columns(value).isEmpty())
+                .isEmpty();
+    }
 
-/** Like {@link #of}, with literals alone. */
+    /** Like {@link #of}, with literals alone. */
     static @Nullable List<List<Expr>> ofLiterals(Expr condition, List<Integer> columns) {
         return of(condition, columns, (_, value) -> value instanceof Expr.Literal);
     }
@@ -38,10 +39,10 @@ return !columnsWith(condition, (_, value) -> Exprs.columns(value).isEmpty()).isE
     /** The columns that {@link #ofLiterals} has lists for, ascending. */
     static List<Integer> columnsWithLiterals(Expr condition) {
         return columnsWith(condition, (_, value) -> value instanceof Expr.Literal);
-}
+    }
 
-private static List<Integer> columnsWith(Expr condition, BiPredicate<Integer, Expr> counts) {
-List<Map<Integer, Expr>> alternatives = alternativesOf(condition, counts);
+    private static List<Integer> columnsWith(Expr condition, BiPredicate<Integer, Expr> counts) {
+        List<Map<Integer, Expr>> alternatives = alternativesOf(condition, counts);
         List<Integer> columns = new ArrayList<>(
                 alternatives.isEmpty() ? List.of() : alternatives.getFirst().keySet());
         for (Map<Integer, Expr> alternative : alternatives) {

@@ -52,9 +52,9 @@ public final class Cluster {
 
     private static final Duration ROW_COUNTS_KEPT = Duration.ofSeconds(1);
 
-private record RowCounts(Map<Long, Long> byTable, long nanos) {}
+    private record RowCounts(Map<Long, Long> byTable, long nanos) {}
 
-private final Env env;
+    private final Env env;
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Meters meters;
@@ -68,7 +68,7 @@ private final Env env;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
     private final Map<String, RowCounts> rowCounts = new HashMap<>();
-private final Map<Long, CaptureClient> captures = new HashMap<>();
+    private final Map<Long, CaptureClient> captures = new HashMap<>();
     private @Nullable CatalogWriter catalogWriter;
 
     /** It remembers what it has found out, so a question about every view of a chain doesn't walk it each time. */
@@ -218,19 +218,19 @@ private final Map<Long, CaptureClient> captures = new HashMap<>();
     }
 
     /** About how many rows each of a source's tables has, by its id. None is listed if the primary doesn't answer in time. */
-public CompletableFuture<Map<Long, Long>> rowCounts(Job job, String source) {
-RowCounts known = rowCounts.get(source);
-if (known != null && env.nanoTime() - known.nanos < ROW_COUNTS_KEPT.toNanos()) {
-return CompletableFuture.completedFuture(known.byTable);
-}
-return summary(job, source).thenApply(summary -> {
-Map<Long, Long> counts = summary.map(SourceProbe.Summary::rowCounts).orElse(Map.of());
-rowCounts.put(source, new RowCounts(counts, env.nanoTime()));
-return counts;
-});
-}
+    public CompletableFuture<Map<Long, Long>> rowCounts(Job job, String source) {
+        RowCounts known = rowCounts.get(source);
+        if (known != null && env.nanoTime() - known.nanos < ROW_COUNTS_KEPT.toNanos()) {
+            return CompletableFuture.completedFuture(known.byTable);
+        }
+        return summary(job, source).thenApply(summary -> {
+            Map<Long, Long> counts = summary.map(SourceProbe.Summary::rowCounts).orElse(Map.of());
+            rowCounts.put(source, new RowCounts(counts, env.nanoTime()));
+            return counts;
+        });
+    }
 
-/** The source at its head, or nothing if its primary doesn't answer in time. */
+    /** The source at its head, or nothing if its primary doesn't answer in time. */
     public CompletableFuture<Optional<SourceProbe.Summary>> summary(Job job, String source) {
         CompletableFuture<Optional<SourceProbe.Summary>> summary = job.newWait();
         catalog()

@@ -1,11 +1,10 @@
 package io.freshet.gateway.cluster;
 
-import io.freshet.core.row.Effort;
-import io.freshet.core.row.Allowance;
-import io.freshet.source.Narrowing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -15,6 +14,7 @@ import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.source.Narrowing;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import java.util.ArrayDeque;
@@ -50,7 +50,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
     private boolean converting;
     private boolean complete;
     private boolean notKept;
-private volatile boolean closed;
+    private volatile boolean closed;
 
     public ReplicaRows(
             Env env,
@@ -71,14 +71,23 @@ private volatile boolean closed;
             long position,
             UnaryOperator<RowBatch> toRows,
             String notKeptMessage) {
-        return of(cluster, table, columns, null, (stream, sink) -> stream.snapshot(position, sink), toRows, notKeptMessage);
+        return of(
+                cluster,
+                table,
+                columns,
+                null,
+                (stream, sink) -> stream.snapshot(position, sink),
+                toRows,
+                notKeptMessage);
     }
 
     /** Some columns of a table's rows, as {@code read} asks for them. */
     public static RowSource of(
             Cluster cluster,
             TableDef table,
-            int[] columns, @Nullable Narrowing narrowing, BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read,
+            int[] columns,
+            @Nullable Narrowing narrowing,
+            BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read,
             UnaryOperator<RowBatch> toRows,
             String notKeptMessage) {
         Selection selection = new Selection(List.of(Selection.TableColumns.of(table, columns)), new KeyRange(0, 1));
@@ -106,9 +115,9 @@ private volatile boolean closed;
             return null;
         }
         if (converted.isCompletedExceptionally()) {
-throw Futures.toError(converted.exceptionNow()).toException();
-}
-RowBatch rows = converted.resultNow();
+            throw Futures.toError(converted.exceptionNow()).toException();
+        }
+        RowBatch rows = converted.resultNow();
         converted = null;
         convertNext();
         long held = ended() ? 0 : rows.byteSize() + Math.min(MAX_BYTES_AHEAD, (long) CHUNKS_AHEAD * rows.byteSize());
@@ -119,12 +128,12 @@ RowBatch rows = converted.resultNow();
     }
 
     private void checkOpen() {
-if (closed) {
-throw new SqlException(SqlState.QUERY_CANCELED, "nobody reads these rows any more");
-}
-}
+        if (closed) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "nobody reads these rows any more");
+        }
+    }
 
-private void convertNext() {
+    private void convertNext() {
         T chunk = converting || converted != null ? null : chunks.poll();
         if (chunk == null) {
             return;
@@ -133,11 +142,14 @@ private void convertNext() {
             stream.setReading(true);
         }
         converting = true;
-        env.offloadBulk(() -> Futures.attempt(() -> CompletableFuture.completedFuture(Allowance.within(() -> Effort.until(this::checkOpen, () -> toRows.apply(chunk))))), rows -> {
-            converting = false;
-            converted = rows;
-            changed.fire();
-        });
+        env.offloadBulk(
+                () -> Futures.attempt(() -> CompletableFuture.completedFuture(
+                        Allowance.within(() -> Effort.until(this::checkOpen, () -> toRows.apply(chunk))))),
+                rows -> {
+                    converting = false;
+                    converted = rows;
+                    changed.fire();
+                });
     }
 
     @Override
@@ -152,8 +164,8 @@ private void convertNext() {
 
     @Override
     public void close() {
-closed = true;
-chunks.clear();
+        closed = true;
+        chunks.clear();
         memory.close();
         if (stream != null) {
             stream.close();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param expectedRows a guess at how many it has
  */
 public record Answer(RowSource rows, @Nullable Moment moment, long expectedRows) {
-Answer(RowSource rows, @Nullable Moment moment) {
-this(rows, moment, 0);
-}
+    Answer(RowSource rows, @Nullable Moment moment) {
+        this(rows, moment, 0);
+    }
 }

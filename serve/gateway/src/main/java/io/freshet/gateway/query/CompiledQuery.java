@@ -1,19 +1,18 @@
 package io.freshet.gateway.query;
 
-import io.freshet.plan.read.Conditions;
-import java.util.concurrent.CompletableFuture;
-import io.freshet.expr.eval.Bindings;
-import io.freshet.gateway.async.Job;
 import io.freshet.dataflow.OneShot;
-import io.freshet.plan.read.KeyLink;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Job;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Conditions;
+import io.freshet.plan.read.KeyLink;
 import io.freshet.plan.read.Wanted;
 import io.freshet.plan.read.WantedRows;
 import io.freshet.source.Operation;
@@ -25,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** A SELECT, ready to be run any number of times. */
 public final class CompiledQuery {
     /** A bigger plan takes too long to start on the loop, and more memory than its statement is counted for. */
-static final int MOST_KEPT_OPERATORS = 40;
+    static final int MOST_KEPT_OPERATORS = 40;
 
-final Bound.Select select;
+    final Bound.Select select;
     final List<Input> inputs = new ArrayList<>();
     final Evaluator offset;
     final Evaluator limit;
@@ -50,13 +50,13 @@ final Bound.Select select;
     final Set<Plan> followed;
 
     /** Which inputs can be read for just the values of others. */
-final List<KeyLink> links;
+    final List<KeyLink> links;
 
-/** Whether {@link #plan} is the same for every execution, so that its {@link #operators} are kept. */
-private final boolean isFixed;
+    /** Whether {@link #plan} is the same for every execution, so that its {@link #operators} are kept. */
+    private final boolean isFixed;
 
-private volatile OneShot.@Nullable Compiled operators;
-private final List<ViewDef> views;
+    private volatile OneShot.@Nullable Compiled operators;
+    private final List<ViewDef> views;
     private final Catalog catalog;
     private final Predicate<ViewDef> stored;
     private final BitSet testedHere;
@@ -91,8 +91,8 @@ private final List<ViewDef> views;
                 .map(Map.Entry::getValue)
                 .collect(Collectors.toSet());
         this.projection = projection(plan);
-this.links = inputs.size() > 1 ? KeyLink.in(plan) : List.of();
-this.isFixed = projection == null && !Constants.areIn(plan);
+        this.links = inputs.size() > 1 ? KeyLink.in(plan) : List.of();
+        this.isFixed = projection == null && !Constants.areIn(plan);
     }
 
     /** The same query, but no source or mirror gets a condition that reads one of these parameters, as it might look for its value. */
@@ -115,18 +115,18 @@ this.isFixed = projection == null && !Constants.areIn(plan);
     }
 
     /** The operators that compute {@link #plan} in one execution. */
-CompletableFuture<OneShot.Compiled> operators(Job job, Bindings bindings) {
-OneShot.Compiled kept = operators;
-return kept != null
-? CompletableFuture.completedFuture(kept)
-: job.offload(() -> {
-OneShot.Compiled compiled = new OneShot.Compiled(Constants.fix(plan, bindings), followed);
-operators = isFixed && compiled.size() <= MOST_KEPT_OPERATORS ? compiled : null;
-return compiled;
-});
-}
+    CompletableFuture<OneShot.Compiled> operators(Job job, Bindings bindings) {
+        OneShot.Compiled kept = operators;
+        return kept != null
+                ? CompletableFuture.completedFuture(kept)
+                : job.offload(() -> {
+                    OneShot.Compiled compiled = new OneShot.Compiled(Constants.fix(plan, bindings), followed);
+                    operators = isFixed && compiled.size() <= MOST_KEPT_OPERATORS ? compiled : null;
+                    return compiled;
+                });
+    }
 
-static int place(Plan placeholder) {
+    static int place(Plan placeholder) {
         return Integer.parseInt(((Plan.SystemScan) placeholder).name());
     }
 

@@ -38,16 +38,16 @@ public final class Constants {
     }
 
     /** Whether a plan has any that differ between executions. */
-static boolean areIn(Plan plan) {
-boolean[] found = {false};
-plan.mapExpressions(expr -> {
-found[0] |= Exprs.anyMatch(expr, part -> part instanceof Expr.Param || part instanceof Expr.Now);
-return expr;
-});
-return found[0];
-}
+    static boolean areIn(Plan plan) {
+        boolean[] found = {false};
+        plan.mapExpressions(expr -> {
+            found[0] |= Exprs.anyMatch(expr, part -> part instanceof Expr.Param || part instanceof Expr.Now);
+            return expr;
+        });
+        return found[0];
+    }
 
-/** The parameters as one encoded row, which is how a source takes them. */
+    /** The parameters as one encoded row, which is how a source takes them. */
     public static byte[] encode(Bindings bindings) {
         RowBuilder row = new RowBuilder();
         bindings.parameters().forEach(value -> value.addTo(row));

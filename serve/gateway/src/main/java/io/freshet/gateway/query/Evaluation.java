@@ -50,13 +50,15 @@ final class Evaluation {
     }
 
     /** It closes the inputs. */
-    static CompletableFuture<RowSource> run(Env env, Job job, CompiledQuery query, Bindings bindings, List<Answer> inputs, boolean keepsErrors) {
+    static CompletableFuture<RowSource> run(
+            Env env, Job job, CompiledQuery query, Bindings bindings, List<Answer> inputs, boolean keepsErrors) {
         Evaluation evaluation = new Evaluation(env, job, inputs, keepsErrors);
         return Futures.andFinally(
-                Futures.attempt(() -> query.operators(job, bindings)).thenCompose(operators -> evaluation
-                        .onLoop(operators)
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> evaluation.offLoop(operators))),
+                Futures.attempt(() -> query.operators(job, bindings))
+                        .thenCompose(operators -> evaluation
+                                .onLoop(operators)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> evaluation.offLoop(operators))),
                 () -> inputs.forEach(input -> input.rows().close()));
     }
 
@@ -71,20 +73,23 @@ final class Evaluation {
             all.add(rows);
             bytes += Batches.byteSize(rows);
         }
-        return bytes > LIGHT_BYTES || compiled.size() > CompiledQuery.MOST_KEPT_OPERATORS ? Optional.empty()
-                : new Effort().ifLight(() -> Allowance.within(() -> {
-                    OneShot operators = new OneShot(compiled, LIGHT, keepsErrors);
-                    for (Plan leaf : compiled.leaves()) {
-                        all.get(CompiledQuery.place(leaf)).forEach(rows -> operators.feed(leaf, rows));
-                    }
-                    operators.finish();
-                    Effort.spend(operators.heldBytes() / 4);
-                    RowBatch rows = operators.take(Integer.MAX_VALUE);
-                    return rows == null ? List.<RowBatch>of() : List.of(rows);
-                })).map(rows -> {
-                    job.memory().add(Batches.byteSize(rows));
-                    return RowSource.of(rows);
-                });
+        return bytes > LIGHT_BYTES || compiled.size() > CompiledQuery.MOST_KEPT_OPERATORS
+                ? Optional.empty()
+                : new Effort()
+                        .ifLight(() -> Allowance.within(() -> {
+                            OneShot operators = new OneShot(compiled, LIGHT, keepsErrors);
+                            for (Plan leaf : compiled.leaves()) {
+                                all.get(CompiledQuery.place(leaf)).forEach(rows -> operators.feed(leaf, rows));
+                            }
+                            operators.finish();
+                            Effort.spend(operators.heldBytes() / 4);
+                            RowBatch rows = operators.take(Integer.MAX_VALUE);
+                            return rows == null ? List.<RowBatch>of() : List.of(rows);
+                        }))
+                        .map(rows -> {
+                            job.memory().add(Batches.byteSize(rows));
+                            return RowSource.of(rows);
+                        });
     }
 
     private CompletableFuture<RowSource> offLoop(OneShot.Compiled compiled) {
@@ -92,14 +97,15 @@ final class Evaluation {
         Iterator<Plan> leaves = compiled.leaves().stream()
                 .sorted(Comparator.comparingLong(leaf -> inputOf(leaf).expectedRows()))
                 .iterator();
-        return job.offload(() -> new OneShot(compiled, memory.spilling(), keepsErrors)).thenCompose(operators -> Futures.repeat(
-                        () -> leaves.hasNext() ? Futures.againAfter(feed(operators, leaves.next())) : Futures.stop())
-                .thenCompose(_ -> job.offload(() -> result(operators, memory)))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        operators.close();
-                    }
-                }));
+        return job.offload(() -> new OneShot(compiled, memory.spilling(), keepsErrors))
+                .thenCompose(operators -> Futures.repeat(() ->
+                                leaves.hasNext() ? Futures.againAfter(feed(operators, leaves.next())) : Futures.stop())
+                        .thenCompose(_ -> job.offload(() -> result(operators, memory)))
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                operators.close();
+                            }
+                        }));
     }
 
     private Answer inputOf(Plan leaf) {
@@ -126,6 +132,7 @@ final class Evaluation {
         }
         memory.hold(operators.heldBytes() + bytes);
         return new Concatenation(List.of(
-                RowSource.of(first), new DrawnRows(env, () -> operators.take(2 * Batches.PIECE_BYTES), operators::close)));
+                RowSource.of(first),
+                new DrawnRows(env, () -> operators.take(2 * Batches.PIECE_BYTES), operators::close)));
     }
 }

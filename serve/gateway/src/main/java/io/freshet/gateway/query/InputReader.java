@@ -1,10 +1,6 @@
 package io.freshet.gateway.query;
 
-import io.freshet.plan.read.Conditions;
 import io.freshet.core.Check;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.Expr;
-import java.util.function.BiFunction;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -12,6 +8,8 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Done;
@@ -26,6 +24,7 @@ import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.read.Conditions;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
@@ -45,7 +45,7 @@ final class InputReader {
     private final Bindings bindings;
 
     private final CompiledQuery query;
-private final List<Input> inputs;
+    private final List<Input> inputs;
     /** How many of its first rows the query needs. */
     private final long limit;
 
@@ -55,7 +55,7 @@ private final List<Input> inputs;
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private @Nullable String primary;
 
-private InputSizes sizes = InputSizes.UNKNOWN;
+    private InputSizes sizes = InputSizes.UNKNOWN;
 
     private List<Premise> names = List.of();
 
@@ -64,7 +64,8 @@ private InputSizes sizes = InputSizes.UNKNOWN;
             Job job,
             ReadScope scope,
             SystemRows system,
-            CompiledQuery query, Bindings bindings,
+            CompiledQuery query,
+            Bindings bindings,
             long limit) {
         this.limit = limit;
         this.cluster = cluster;
@@ -73,7 +74,7 @@ private InputSizes sizes = InputSizes.UNKNOWN;
         this.system = system;
         this.bindings = bindings;
         this.query = query;
-this.inputs = query.inputs;
+        this.inputs = query.inputs;
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
         this.primary = choosePrimary();
@@ -106,37 +107,45 @@ this.inputs = query.inputs;
     }
 
     /**
- * Finds out how big the tables are, where that matters, and leaves a long scan to the replicas unless the transaction needs
- * the primary's rows. There it holds up no commit, and its rows stream.
- *
- * @param enough how many rows of any one input will do
- */
-CompletableFuture<InputSizes> plan(long enough) {
-boolean mayMove = primary != null && scope.snapshot() == null && !scope.willWriteTo(primary);
-if (tables.isEmpty() || (inputs.size() == 1 && (!mayMove || enough < Long.MAX_VALUE || InputSizes.hasEquality(tables.getFirst())))) {
-return CompletableFuture.completedFuture(sizes);
-}
-return InputSizes.of(cluster, job, tables).thenApply(found -> {
-sizes = found;
-primary = mayMove && tables.stream().anyMatch(found::isLongScan) ? null : primary;
-return found;
-});
-}
+     * Finds out how big the tables are, where that matters, and leaves a long scan to the replicas unless the transaction needs
+     * the primary's rows. There it holds up no commit, and its rows stream.
+     *
+     * @param enough how many rows of any one input will do
+     */
+    CompletableFuture<InputSizes> plan(long enough) {
+        boolean mayMove = primary != null && scope.snapshot() == null && !scope.willWriteTo(primary);
+        if (tables.isEmpty()
+                || (inputs.size() == 1
+                        && (!mayMove || enough < Long.MAX_VALUE || InputSizes.hasEquality(tables.getFirst())))) {
+            return CompletableFuture.completedFuture(sizes);
+        }
+        return InputSizes.of(cluster, job, tables).thenApply(found -> {
+            sizes = found;
+            primary = mayMove && tables.stream().anyMatch(found::isLongScan) ? null : primary;
+            return found;
+        });
+    }
 
-CompletableFuture<List<Answer>> open(long enough) {
-scope.giveWayIfHeldUp(job);
-return plan(enough).thenCompose(_ -> read(enough)).exceptionallyCompose(failure -> {
-// A lone statement leaves nothing behind at a primary that finds its rows too many.
-if (primary == null || !scope.isAlone() || scope.willWriteTo(primary) || !Futures.hasState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
-return CompletableFuture.failedFuture(failure);
-}
-primary = null;
-return InputSizes.of(cluster, job, tables).thenCompose(found -> {
-sizes = found;
-return read(enough);
-});
-}).thenCompose(this::requireOneState);
-}
+    CompletableFuture<List<Answer>> open(long enough) {
+        scope.giveWayIfHeldUp(job);
+        return plan(enough)
+                .thenCompose(_ -> read(enough))
+                .exceptionallyCompose(failure -> {
+                    // A lone statement leaves nothing behind at a primary that finds its rows too many.
+                    if (primary == null
+                            || !scope.isAlone()
+                            || scope.willWriteTo(primary)
+                            || !Futures.hasState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    primary = null;
+                    return InputSizes.of(cluster, job, tables).thenCompose(found -> {
+                        sizes = found;
+                        return read(enough);
+                    });
+                })
+                .thenCompose(this::requireOneState);
+    }
 
     private CompletableFuture<List<Answer>> read(long enough) {
         CompletableFuture<Done> reached =
@@ -281,43 +290,57 @@ return read(enough);
     private CompletableFuture<List<Answer>> openAll(
             Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
         if (inputs.size() == 1) {
-return open(inputs.getFirst(), Exprs.TRUE, fromPrimary, at).thenApply(List::of);
-}
-BiFunction<Input, Expr, CompletableFuture<Answer>> open = (input, values) -> open(input, values, fromPrimary, at);
-return query.links.isEmpty()
-? Futures.all(inputs.stream().map(input -> open.apply(input, Exprs.TRUE)).toList())
-: JoinedInputs.open(job, query, order(), open);
-}
+            return open(inputs.getFirst(), Exprs.TRUE, fromPrimary, at).thenApply(List::of);
+        }
+        BiFunction<Input, Expr, CompletableFuture<Answer>> open =
+                (input, values) -> open(input, values, fromPrimary, at);
+        return query.links.isEmpty()
+                ? Futures.all(inputs.stream()
+                        .map(input -> open.apply(input, Exprs.TRUE))
+                        .toList())
+                : JoinedInputs.open(job, query, order(), open);
+    }
 
-/** The places of the inputs, the likeliest to be short first. */
-List<Integer> order() {
-return JoinedInputs.order(query, place -> inputs.get(place) instanceof Input.Table table && isReadAtPrimary(table) ? 0 : sizes.guess(inputs.get(place)));
-}
+    /** The places of the inputs, the likeliest to be short first. */
+    List<Integer> order() {
+        return JoinedInputs.order(
+                query,
+                place -> inputs.get(place) instanceof Input.Table table && isReadAtPrimary(table)
+                        ? 0
+                        : sizes.guess(inputs.get(place)));
+    }
 
-/** @param values a condition without which the input's rows make no difference */
-private CompletableFuture<Answer> open(Input input, Expr values, Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
-return switch (input) {
-case Input.View view -> job.mayBeHeldUpBy(readView(view, values, at), () -> isStalled(view.view()))
-.thenApply(read -> {
-job.memory().add(read.ownBytes());
-return new Answer(new ComputedRows(read.rows()), read.moment(), InputSizes.of(read.rows()));
-});
-case Input.Table table when at == null || fromPrimary.containsKey(table) -> {
-List<RowBatch> rows = fromPrimary.getOrDefault(table, List.of());
-yield CompletableFuture.completedFuture(new Answer(RowSource.of(rows), null, InputSizes.of(rows)));
-}
-case Input.Table table -> {
-ReplicaScan scan = readOf(table).at(Check.notNull(at, "a moment").moment().frontier().position(table.source()));
-yield job.evaluate(() -> scan.narrowing(values))
-.thenApply(narrowing -> new Answer(scan.open(cluster, narrowing), null, sizes.rowsOf(table)));
-}
-case Input.Computed relation -> job.evaluate(() -> values(relation.arguments()))
-.thenCompose(arguments -> system.open(job, relation.schema(), relation.name(), arguments, relation.columns()))
-.thenCompose(rows -> plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
-case Input.Values fixed -> job.evaluate(() -> compute(fixed))
-.thenCompose(rows -> plain(Rows.filter(rows, fixed.width(), fixed.filter(), bindings)));
-};
-}
+    /** @param values a condition without which the input's rows make no difference */
+    private CompletableFuture<Answer> open(
+            Input input, Expr values, Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
+        return switch (input) {
+            case Input.View view ->
+                job.mayBeHeldUpBy(readView(view, values, at), () -> isStalled(view.view()))
+                        .thenApply(read -> {
+                            job.memory().add(read.ownBytes());
+                            return new Answer(new ComputedRows(read.rows()), read.moment(), InputSizes.of(read.rows()));
+                        });
+            case Input.Table table
+            when at == null || fromPrimary.containsKey(table) -> {
+                List<RowBatch> rows = fromPrimary.getOrDefault(table, List.of());
+                yield CompletableFuture.completedFuture(new Answer(RowSource.of(rows), null, InputSizes.of(rows)));
+            }
+            case Input.Table table -> {
+                ReplicaScan scan = readOf(table)
+                        .at(Check.notNull(at, "a moment").moment().frontier().position(table.source()));
+                yield job.evaluate(() -> scan.narrowing(values))
+                        .thenApply(narrowing -> new Answer(scan.open(cluster, narrowing), null, sizes.rowsOf(table)));
+            }
+            case Input.Computed relation ->
+                job.evaluate(() -> values(relation.arguments()))
+                        .thenCompose(arguments ->
+                                system.open(job, relation.schema(), relation.name(), arguments, relation.columns()))
+                        .thenCompose(rows -> plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
+            case Input.Values fixed ->
+                job.evaluate(() -> compute(fixed))
+                        .thenCompose(rows -> plain(Rows.filter(rows, fixed.width(), fixed.filter(), bindings)));
+        };
+    }
 
     private CompletableFuture<ViewRows> readView(Input.View input, Expr values, Snapshot.@Nullable Pinned at) {
         return job.evaluate(() -> Conditions.narrowed(Constants.fixViewFilter(input.filter(), bindings), values))
@@ -346,8 +369,6 @@ case Input.Values fixed -> job.evaluate(() -> compute(fixed))
     private boolean isToldToWait(ViewDef view) {
         return view.sources().stream().anyMatch(scope.minFrontier()::has);
     }
-
-    
 
     private RowSource compute(Input.Values input) {
         RowBatch.Builder batch = RowBatch.builder();

@@ -34,7 +34,11 @@ record InputSizes(Map<Long, Long> tableRows) {
     private static final int OTHER_SHARE = 3;
 
     static CompletableFuture<InputSizes> of(Cluster cluster, Job job, List<Input.Table> tables) {
-        return Futures.all(tables.stream().map(Input.Table::source).distinct().map(source -> cluster.rowCounts(job, source)).toList())
+        return Futures.all(tables.stream()
+                        .map(Input.Table::source)
+                        .distinct()
+                        .map(source -> cluster.rowCounts(job, source))
+                        .toList())
                 .thenApply(counts -> {
                     Map<Long, Long> all = new HashMap<>();
                     for (Input.Table table : tables) {
@@ -75,7 +79,8 @@ record InputSizes(Map<Long, Long> tableRows) {
             case Input.View view -> UNKNOWN_ROWS / shareOf(view.filter());
             case Input.Table table -> {
                 List<Integer> key = table.scan().table().primaryKey();
-                List<List<Expr>> keys = key.isEmpty() ? null : KeyLists.of(table.scan().where(), key);
+                List<List<Expr>> keys =
+                        key.isEmpty() ? null : KeyLists.of(table.scan().where(), key);
                 yield keys == null ? rowsOf(table) / shareOf(table.scan().where()) : keys.size();
             }
             case Input.Computed _ -> UNKNOWN_ROWS / EQUALITY_SHARE;

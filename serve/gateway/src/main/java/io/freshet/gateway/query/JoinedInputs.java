@@ -37,12 +37,16 @@ final class JoinedInputs {
     private final BiFunction<Input, Expr, CompletableFuture<Answer>> open;
     private final List<Integer> unopened;
     /** The views that have proved long with no values to look for. Opening one costs little, so it is done again if some turn up. */
-private final List<Integer> provisional = new ArrayList<>();
+    private final List<Integer> provisional = new ArrayList<>();
 
-private final Map<Integer, Answer> opened = new HashMap<>();
+    private final Map<Integer, Answer> opened = new HashMap<>();
     private final Map<Integer, List<RowBatch>> shortOnes = new HashMap<>();
 
-    private JoinedInputs(Job job, CompiledQuery query, List<Integer> order, BiFunction<Input, Expr, CompletableFuture<Answer>> open) {
+    private JoinedInputs(
+            Job job,
+            CompiledQuery query,
+            List<Integer> order,
+            BiFunction<Input, Expr, CompletableFuture<Answer>> open) {
         this.job = job;
         this.query = query;
         this.open = open;
@@ -55,7 +59,11 @@ private final Map<Integer, Answer> opened = new HashMap<>();
      * @param order from {@link #order}
      * @param open opens an input under one more condition, which it may ignore
      */
-    static CompletableFuture<List<Answer>> open(Job job, CompiledQuery query, List<Integer> order, BiFunction<Input, Expr, CompletableFuture<Answer>> open) {
+    static CompletableFuture<List<Answer>> open(
+            Job job,
+            CompiledQuery query,
+            List<Integer> order,
+            BiFunction<Input, Expr, CompletableFuture<Answer>> open) {
         JoinedInputs inputs = new JoinedInputs(job, query, order, open);
         return Futures.repeat(() -> inputs.openNext())
                 .whenComplete((_, failure) -> {
@@ -63,48 +71,60 @@ private final Map<Integer, Answer> opened = new HashMap<>();
                         inputs.opened.values().forEach(answer -> answer.rows().close());
                     }
                 })
-                .thenApply(_ -> IntStream.range(0, order.size()).mapToObj(inputs.opened::get).toList());
+                .thenApply(_ -> IntStream.range(0, order.size())
+                        .mapToObj(inputs.opened::get)
+                        .toList());
     }
 
     /** The places of the inputs, by how many rows each is guessed to give. */
     static List<Integer> order(CompiledQuery query, IntToLongFunction guessedRows) {
-        return IntStream.range(0, query.inputs.size()).boxed().sorted(Comparator.comparingLong(guessedRows::applyAsLong)).toList();
+        return IntStream.range(0, query.inputs.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(guessedRows::applyAsLong))
+                .toList();
     }
 
     private CompletableFuture<Boolean> openNext() {
-for (int place : pending()) {
-Expr condition = conditionOn(place);
-if (!condition.equals(Exprs.TRUE)) {
-return Futures.againAfter(open(place, condition));
-}
-}
-return unopened.isEmpty() ? Futures.stop() : Futures.againAfter(open(unopened.getFirst(), Exprs.TRUE));
-}
+        for (int place : pending()) {
+            Expr condition = conditionOn(place);
+            if (!condition.equals(Exprs.TRUE)) {
+                return Futures.againAfter(open(place, condition));
+            }
+        }
+        return unopened.isEmpty() ? Futures.stop() : Futures.againAfter(open(unopened.getFirst(), Exprs.TRUE));
+    }
 
-private List<Integer> pending() {
-List<Integer> pending = new ArrayList<>(unopened);
-pending.addAll(provisional);
-return pending;
-}
+    private List<Integer> pending() {
+        List<Integer> pending = new ArrayList<>(unopened);
+        pending.addAll(provisional);
+        return pending;
+    }
 
-private CompletableFuture<Done> open(int place, Expr condition) {
-unopened.remove(Integer.valueOf(place));
-provisional.remove(Integer.valueOf(place));
-List<Integer> pending = pending();
-Input input = query.inputs.get(place);
-return open.apply(input, condition).thenCompose(answer -> {
-opened.put(place, answer);
-if (query.links.stream().noneMatch(link -> CompiledQuery.place(link.from().leaf()) == place && pending.contains(CompiledQuery.place(link.to().leaf())))) {
-return Futures.done();
-}
+    private CompletableFuture<Done> open(int place, Expr condition) {
+        unopened.remove(Integer.valueOf(place));
+        provisional.remove(Integer.valueOf(place));
+        List<Integer> pending = pending();
+        Input input = query.inputs.get(place);
+        return open.apply(input, condition).thenCompose(answer -> {
+            opened.put(place, answer);
+            if (query.links.stream()
+                    .noneMatch(link -> CompiledQuery.place(link.from().leaf()) == place
+                            && pending.contains(CompiledQuery.place(link.to().leaf())))) {
+                return Futures.done();
+            }
             return Beginning.of(job, answer.rows(), MOST_BYTES).thenApply(start -> {
                 long rows = start.batches().stream().mapToLong(RowBatch::size).sum();
-                opened.put(place, new Answer(start.whole(), answer.moment(), start.isAll() ? rows : Math.max(rows, answer.expectedRows())));
+                opened.put(
+                        place,
+                        new Answer(
+                                start.whole(),
+                                answer.moment(),
+                                start.isAll() ? rows : Math.max(rows, answer.expectedRows())));
                 if (start.isAll()) {
                     shortOnes.put(place, start.batches());
-} else if (input instanceof Input.View && condition.equals(Exprs.TRUE)) {
-provisional.add(place);
-}
+                } else if (input instanceof Input.View && condition.equals(Exprs.TRUE)) {
+                    provisional.add(place);
+                }
                 return Done.DONE;
             });
         });
@@ -113,7 +133,9 @@ provisional.add(place);
     private Expr conditionOn(int place) {
         List<Expr> tests = new ArrayList<>();
         for (KeyLink link : query.links) {
-            List<RowBatch> rows = CompiledQuery.place(link.to().leaf()) == place ? shortOnes.get(CompiledQuery.place(link.from().leaf())) : null;
+            List<RowBatch> rows = CompiledQuery.place(link.to().leaf()) == place
+                    ? shortOnes.get(CompiledQuery.place(link.from().leaf()))
+                    : null;
             Set<Datum> values = rows == null ? null : valuesOf(rows, link.from().column());
             if (values != null) {
                 tests.add(link.conditionFor(values));
@@ -128,7 +150,8 @@ provisional.add(place);
         for (RowBatch batch : batches) {
             for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
                 Datum value = Datum.decode(row.data(), RowFormat.skip(row.data(), row.offset(), column));
-                if (value instanceof Datum.Failure || (!value.isNull() && values.add(value) && values.size() > MOST_VALUES)) {
+                if (value instanceof Datum.Failure
+                        || (!value.isNull() && values.add(value) && values.size() > MOST_VALUES)) {
                     return null;
                 }
             }

@@ -1,8 +1,5 @@
 package io.freshet.gateway.query;
 
-import io.freshet.plan.read.KeyLink;
-import io.freshet.plan.read.Conditions;
-import io.freshet.source.Narrowing;
 import io.freshet.dataflow.OneShot;
 import io.freshet.expr.Expr;
 import io.freshet.expr.ExprText;
@@ -16,7 +13,10 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.read.AccessPath;
+import io.freshet.plan.read.Conditions;
+import io.freshet.plan.read.KeyLink;
 import io.freshet.runtime.Timer;
+import io.freshet.source.Narrowing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,12 @@ public final class QueryExplainer {
             Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings) {
         return QueryRunner.of(cluster.env(), job, query, bindings).thenCompose(runner -> {
             QueryExplainer explainer = new QueryExplainer(cluster, job, scope, query, bindings, runner);
-            return explainer.reader.plan(runner.enough()).thenCompose(sizes -> Futures.all(query.inputs.stream().map(input -> explainer.describe(input, sizes)).toList()))
+            return explainer
+                    .reader
+                    .plan(runner.enough())
+                    .thenCompose(sizes -> Futures.all(query.inputs.stream()
+                            .map(input -> explainer.describe(input, sizes))
+                            .toList()))
                     .thenCompose(inputs -> job.offload(() -> explainer.lines(inputs)));
         });
     }
@@ -81,7 +86,7 @@ public final class QueryExplainer {
             lines.addAll(PlanTree.draw(OneShot.explain(withScans(runner.fixedPlan())), _ -> ""));
         }
         List<Integer> order = reader.order();
-order.forEach(place -> inputs.get(place).text.ifPresent(text -> lines.add(text + lookups(place, order))));
+        order.forEach(place -> inputs.get(place).text.ifPresent(text -> lines.add(text + lookups(place, order))));
         return lines;
     }
 
@@ -128,40 +133,50 @@ order.forEach(place -> inputs.get(place).text.ifPresent(text -> lines.add(text +
     }
 
     private Line describe(Input.Table input, InputSizes sizes) {
-TableDef table = input.scan().table();
-Expr filter = Constants.fix(input.scan().where(), bindings);
-String how = reader.isReadAtPrimary(input) ? " at its primary" : switch (Narrowing.pathTo(table, filter)) {
-case AccessPath.ByKey _ -> " by its primary key at a replica";
-case AccessPath.Nothing _ -> " not at all";
-default -> " by a scan of a replica";
-};
-long rows = sizes.guess(input);
-return new Line(Optional.of("Read " + table.qualifiedName() + how + where(filter, table.columns())), rows == 0 ? GUESSED_ROWS : rows);
-}
+        TableDef table = input.scan().table();
+        Expr filter = Constants.fix(input.scan().where(), bindings);
+        String how = reader.isReadAtPrimary(input)
+                ? " at its primary"
+                : switch (Narrowing.pathTo(table, filter)) {
+                    case AccessPath.ByKey _ -> " by its primary key at a replica";
+                    case AccessPath.Nothing _ -> " not at all";
+                    default -> " by a scan of a replica";
+                };
+        long rows = sizes.guess(input);
+        return new Line(
+                Optional.of("Read " + table.qualifiedName() + how + where(filter, table.columns())),
+                rows == 0 ? GUESSED_ROWS : rows);
+    }
 
-/** Which values an input is read for instead, should those that are read before it prove few. */
-private String lookups(int place, List<Integer> order) {
-Input input = query.inputs.get(place);
-boolean narrows = switch (input) {
-case Input.View view -> !Conditions.canFail(Constants.fix(view.filter(), bindings));
-case Input.Table table -> !reader.isReadAtPrimary(table) && !Conditions.canFail(Constants.fix(table.scan().where(), bindings));
-case Input.Computed _, Input.Values _ -> false;
-};
-String links = query.links.stream()
-.filter(link -> narrows && CompiledQuery.place(link.to().leaf()) == place)
-.filter(link -> order.indexOf(CompiledQuery.place(link.from().leaf())) < order.indexOf(place))
-.map(link -> nameOf(link.to()) + " is among " + nameOf(link.from()))
-.collect(Collectors.joining(" and "));
-return links.isEmpty() ? "" : "; or only where " + links + ", if those are at most " + JoinedInputs.MOST_VALUES + " values";
-}
+    /** Which values an input is read for instead, should those that are read before it prove few. */
+    private String lookups(int place, List<Integer> order) {
+        Input input = query.inputs.get(place);
+        boolean narrows = switch (input) {
+            case Input.View view -> !Conditions.canFail(Constants.fix(view.filter(), bindings));
+            case Input.Table table ->
+                !reader.isReadAtPrimary(table)
+                        && !Conditions.canFail(Constants.fix(table.scan().where(), bindings));
+            case Input.Computed _, Input.Values _ -> false;
+        };
+        String links = query.links.stream()
+                .filter(link -> narrows && CompiledQuery.place(link.to().leaf()) == place)
+                .filter(link -> order.indexOf(CompiledQuery.place(link.from().leaf())) < order.indexOf(place))
+                .map(link -> nameOf(link.to()) + " is among " + nameOf(link.from()))
+                .collect(Collectors.joining(" and "));
+        return links.isEmpty()
+                ? ""
+                : "; or only where " + links + ", if those are at most " + JoinedInputs.MOST_VALUES + " values";
+    }
 
-private String nameOf(KeyLink.End end) {
-return switch (query.scanOf(end.leaf())) {
-case Plan.ViewScan scan -> scan.name() + "." + scan.columns().get(end.column()).name();
-case Plan.TableScan(TableDef table) -> table.qualifiedName() + "." + table.columns().get(end.column()).name();
-default -> "the given values";
-};
-}
+    private String nameOf(KeyLink.End end) {
+        return switch (query.scanOf(end.leaf())) {
+            case Plan.ViewScan scan ->
+                scan.name() + "." + scan.columns().get(end.column()).name();
+            case Plan.TableScan(TableDef table) ->
+                table.qualifiedName() + "." + table.columns().get(end.column()).name();
+            default -> "the given values";
+        };
+    }
 
     private static String describe(AccessPath path, List<ColumnDef> columns) {
         return switch (path) {

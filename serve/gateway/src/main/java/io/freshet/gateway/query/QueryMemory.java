@@ -30,9 +30,13 @@ final class QueryMemory {
         Overflow overflow = new Overflow(
                 env.disk(),
                 work -> env.pool().execute(Pool.Priority.SPARE, work),
-                () -> Math.clamp(heldBytes + (Claim.SHARED_BYTES / 4 * 3 - Claim.takenBytes()) / 2, LEAST_ROOM_BYTES, MOST_ROOM_BYTES),
+                () -> Math.clamp(
+                        heldBytes + (Claim.SHARED_BYTES / 4 * 3 - Claim.takenBytes()) / 2,
+                        LEAST_ROOM_BYTES,
+                        MOST_ROOM_BYTES),
                 Rows.MAX_QUERY_BYTES,
-                env.config().get(ClusterSetting.GATEWAY_QUERY_DISK_BYTES), "gateway.query_disk_bytes");
+                env.config().get(ClusterSetting.GATEWAY_QUERY_DISK_BYTES),
+                "gateway.query_disk_bytes");
         return new Limits(Rows.MAX_QUERY_BYTES, this::hold, Long.MAX_VALUE, overflow);
     }
 

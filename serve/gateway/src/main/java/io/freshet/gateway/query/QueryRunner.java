@@ -1,24 +1,16 @@
 package io.freshet.gateway.query;
 
-import io.freshet.runtime.Env;
 import io.freshet.core.Moment;
-import io.freshet.core.row.RowBatch;
-import io.freshet.dataflow.Limits;
-import io.freshet.dataflow.OneShot;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
-import io.freshet.gateway.async.Done;
-import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
-import io.freshet.gateway.rows.Sorter;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
-import java.util.ArrayList;
-import java.util.Iterator;
+import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +26,9 @@ public final class QueryRunner {
     private final Bindings bindings;
     private final long offset;
     private final long limit;
-    
 
     private QueryRunner(Env env, Job job, CompiledQuery query, Bindings bindings) {
-this.env = env;
+        this.env = env;
         this.job = job;
         this.query = query;
         this.bindings = bindings;
@@ -46,7 +37,8 @@ this.env = env;
     }
 
     /** Computes the query's LIMIT and OFFSET. */
-    static CompletableFuture<QueryRunner> of(Env env, Job job, CompiledQuery query, Bindings bindings) { return job.evaluate(() -> new QueryRunner(env, job, query, bindings));
+    static CompletableFuture<QueryRunner> of(Env env, Job job, CompiledQuery query, Bindings bindings) {
+        return job.evaluate(() -> new QueryRunner(env, job, query, bindings));
     }
 
     public static CompletableFuture<Answer> run(
@@ -58,10 +50,9 @@ this.env = env;
             List<Premise> names,
             Bindings bindings) {
         long start = cluster.env().nanoTime();
-        
+
         return of(cluster.env(), job, query, bindings)
-                .thenCompose(runner -> new InputReader(
-                                cluster, job, scope, system, query, bindings, runner.wanted())
+                .thenCompose(runner -> new InputReader(cluster, job, scope, system, query, bindings, runner.wanted())
                         .under(names)
                         .open(runner.enough())
                         .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
@@ -81,11 +72,11 @@ this.env = env;
     }
 
     /** How many rows of its only input will do, whichever they are. */
-long enough() {
-return query.projection != null && query.select.order().isEmpty() ? wanted() : Long.MAX_VALUE;
-}
+    long enough() {
+        return query.projection != null && query.select.order().isEmpty() ? wanted() : Long.MAX_VALUE;
+    }
 
-/** The plan with this execution's parameters and time in it. */
+    /** The plan with this execution's parameters and time in it. */
     Plan fixedPlan() {
         return Constants.fix(query.plan, bindings);
     }
@@ -93,7 +84,8 @@ return query.projection != null && query.select.order().isEmpty() ? wanted() : L
     private CompletableFuture<RowSource> compute(List<Answer> inputs) {
         List<Evaluator> projection = query.projection;
         if (projection == null) {
-            return Evaluation.run(env, job, query, bindings, inputs, defersErrors()).thenCompose(this::sortAndCut);
+            return Evaluation.run(env, job, query, bindings, inputs, defersErrors())
+                    .thenCompose(this::sortAndCut);
         }
         RowSource input = inputs.getFirst().rows();
         CompletableFuture<RowSource> rows = query.select.order().isEmpty()
@@ -117,7 +109,8 @@ return query.projection != null && query.select.order().isEmpty() ? wanted() : L
         if (query.select.order().isEmpty()) {
             return CompletableFuture.completedFuture(cut(rows));
         }
-        return Sorting.run(env, job, rows, query.plan.types(), query.select.order(), wanted()).thenApply(this::cut);
+        return Sorting.run(env, job, rows, query.plan.types(), query.select.order(), wanted())
+                .thenApply(this::cut);
     }
 
     /** As in PostgreSQL, the rows that OFFSET skips can fail too. */

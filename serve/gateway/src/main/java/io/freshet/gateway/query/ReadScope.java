@@ -42,11 +42,11 @@ public interface ReadScope {
     default void giveWayIfHeldUp(Job job) {}
 
     /** Whether the statement is the whole transaction. */
-default boolean isAlone() {
-return false;
-}
+    default boolean isAlone() {
+        return false;
+    }
 
-/** Whether the transaction can write. If not, it reads tables at its snapshot too. */
+    /** Whether the transaction can write. If not, it reads tables at its snapshot too. */
     boolean writable();
 
     /** Whether it is writing to this source, whose tables must then show its changes. */

@@ -1,13 +1,10 @@
 package io.freshet.gateway.query;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.plan.read.Conditions;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.Expr;
-import io.freshet.source.Narrowing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.cluster.Cluster;
@@ -15,42 +12,55 @@ import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.read.Conditions;
+import io.freshet.source.Narrowing;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceReader;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A read of a table as it was at a position, which its source's replicas answer. */
 record ReplicaScan(Input.Table input, Bindings bindings, long position) {
     /** What a replica can leave out, if only rows that meet one more condition are of use. */
-Narrowing narrowing(Expr values) {
-return Narrowing.of(input.scan().table(), input.columns(), Conditions.narrowed(condition(), values));
-}
+    Narrowing narrowing(Expr values) {
+        return Narrowing.of(input.scan().table(), input.columns(), Conditions.narrowed(condition(), values));
+    }
 
-/** The filter with this execution's values. What only a gateway can compute is never part of it. */
-Expr condition() {
-return Constants.fix(input.scan().where(), bindings);
-}
+    /** The filter with this execution's values. What only a gateway can compute is never part of it. */
+    Expr condition() {
+        return Constants.fix(input.scan().where(), bindings);
+    }
 
-/** The rows that pass the filter, less any that the narrowing leaves out. */
-RowSource open(Cluster cluster, Narrowing narrowing) {
-return filtered(cluster, narrowing, (stream, sink) -> stream.snapshot(position, sink));
-}
+    /** The rows that pass the filter, less any that the narrowing leaves out. */
+    RowSource open(Cluster cluster, Narrowing narrowing) {
+        return filtered(cluster, narrowing, (stream, sink) -> stream.snapshot(position, sink));
+    }
 
     /** The rows that pass the filter among those that came or went after the position, up to a later one. */
     RowSource touched(Cluster cluster, long upto) {
         return filtered(cluster, null, (stream, sink) -> stream.changes(position, upto, sink));
     }
 
-    private RowSource filtered(Cluster cluster, @Nullable Narrowing narrowing, BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read) {
+    private RowSource filtered(
+            Cluster cluster,
+            @Nullable Narrowing narrowing,
+            BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read) {
         TableDef table = input.scan().table();
-        return ReplicaRows.of(cluster, table, input.columns(), narrowing, read, this::passing, "source \"" + table.source() + "\" no longer keeps this transaction's moment");
-}
+        return ReplicaRows.of(
+                cluster,
+                table,
+                input.columns(),
+                narrowing,
+                read,
+                this::passing,
+                "source \"" + table.source() + "\" no longer keeps this transaction's moment");
+    }
 
-private RowBatch passing(RowBatch narrow) {
-RowBatch rows = widen(narrow);
-return input.scan().where().equals(Exprs.TRUE) ? rows : Rows.filter(rows, width(), input.filter(), bindings);
-}
+    private RowBatch passing(RowBatch narrow) {
+        RowBatch rows = widen(narrow);
+        return input.scan().where().equals(Exprs.TRUE) ? rows : Rows.filter(rows, width(), input.filter(), bindings);
+    }
 
     /** The same read at the primary, as it is now. It gives only a digest. */
     Operation atPrimary() {

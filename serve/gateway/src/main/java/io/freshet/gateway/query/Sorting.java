@@ -46,7 +46,8 @@ final class Sorting {
     }
 
     /** The rows in order. Those after the first {@code wanted} may be left out. It closes the input. */
-    static CompletableFuture<RowSource> run(Env env, Job job, RowSource input, List<SqlType> types, List<SortKey> order, long wanted) {
+    static CompletableFuture<RowSource> run(
+            Env env, Job job, RowSource input, List<SqlType> types, List<SortKey> order, long wanted) {
         return Beginning.of(job, input, LIGHT_BYTES).thenCompose(start -> {
             if (start.isAll()) {
                 job.memory().add(Batches.byteSize(start.batches()));

@@ -20,7 +20,9 @@ public record Beginning(List<RowBatch> batches, boolean isAll, RowSource whole) 
         return Futures.repeat(() -> {
                     RowBatch batch = bytes[0] > mostBytes ? null : input.poll();
                     if (batch == null) {
-                        return bytes[0] > mostBytes || input.ended() ? Futures.stop() : Futures.againAfter(input.await(job));
+                        return bytes[0] > mostBytes || input.ended()
+                                ? Futures.stop()
+                                : Futures.againAfter(input.await(job));
                     }
                     if (!batch.isEmpty()) {
                         batches.add(batch);
@@ -36,6 +38,8 @@ public record Beginning(List<RowBatch> batches, boolean isAll, RowSource whole) 
                 .thenApply(_ -> new Beginning(
                         batches,
                         input.ended() && bytes[0] <= mostBytes,
-                        input.ended() ? RowSource.of(batches) : new Concatenation(List.of(RowSource.of(batches), input))));
+                        input.ended()
+                                ? RowSource.of(batches)
+                                : new Concatenation(List.of(RowSource.of(batches), input))));
     }
 }

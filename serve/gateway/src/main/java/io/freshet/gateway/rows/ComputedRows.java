@@ -62,8 +62,8 @@ public final class ComputedRows implements RowSource {
 
     @Override
     public List<RowBatch> rest() {
-return taken == 0 ? batches : LazyRows.joined(List.of(List.copyOf(ready), LazyRows.from(batches, taken)));
-}
+        return taken == 0 ? batches : LazyRows.joined(List.of(List.copyOf(ready), LazyRows.from(batches, taken)));
+    }
 
     @Override
     public void close() {}

@@ -1,12 +1,12 @@
 package io.freshet.gateway.rows;
 
-import io.freshet.mirror.contents.LazyRows;
-import java.util.ArrayList;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.mirror.contents.LazyRows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,20 +43,20 @@ public final class Concatenation implements RowSource {
     }
 
     @Override
-public @Nullable List<RowBatch> rest() {
-List<List<RowBatch>> parts = new ArrayList<>();
-for (RowSource part : left) {
-List<RowBatch> rest = part.rest();
-if (rest == null) {
-return null;
-}
-parts.add(rest);
-}
-return LazyRows.joined(parts);
-}
+    public @Nullable List<RowBatch> rest() {
+        List<List<RowBatch>> parts = new ArrayList<>();
+        for (RowSource part : left) {
+            List<RowBatch> rest = part.rest();
+            if (rest == null) {
+                return null;
+            }
+            parts.add(rest);
+        }
+        return LazyRows.joined(parts);
+    }
 
-@Override
-public void close() {
+    @Override
+    public void close() {
         left.forEach(RowSource::close);
     }
 }

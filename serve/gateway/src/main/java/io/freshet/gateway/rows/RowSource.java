@@ -1,12 +1,11 @@
 package io.freshet.gateway.rows;
 
-import java.util.ListIterator;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ public interface RowSource {
     }
 
     /** The batches that are left, for a reader on any thread that then doesn't poll; or null if they can't be had in that way. */
-default @Nullable List<RowBatch> rest() {
+    default @Nullable List<RowBatch> rest() {
         return null;
     }
 
@@ -42,11 +41,11 @@ default @Nullable List<RowBatch> rest() {
     /** Rows that are all at hand. */
     static RowSource of(List<RowBatch> batches) {
         ListIterator<RowBatch> left = batches.listIterator();
-return new RowSource() {
-@Override
-public List<RowBatch> rest() {
-return batches.subList(left.nextIndex(), batches.size());
-}
+        return new RowSource() {
+            @Override
+            public List<RowBatch> rest() {
+                return batches.subList(left.nextIndex(), batches.size());
+            }
 
             @Override
             public @Nullable RowBatch poll() {

@@ -1,11 +1,9 @@
 package io.freshet.gateway.rows;
 
-import io.freshet.core.row.Allowance;
-import io.freshet.gateway.async.Done;
-import java.util.function.Consumer;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -13,11 +11,13 @@ import io.freshet.core.row.RowReader;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Filters, projects, cuts and gathers streams of rows. */
@@ -26,9 +26,9 @@ public final class Rows {
     public static final long MAX_QUERY_BYTES = Heap.share(8, 1L << 30);
 
     /** How much is handed to another thread at a time. */
-private static final long DRAINED_BYTES = 256 << 10;
+    private static final long DRAINED_BYTES = 256 << 10;
 
-private Rows() {}
+    private Rows() {}
 
     public static RowSource map(RowSource input, UnaryOperator<RowBatch> function) {
         return new Stage(input) {
@@ -42,19 +42,19 @@ private Rows() {}
     /** The rows, of {@code width} columns, for which the condition is true. */
     public static RowSource filter(RowSource input, int width, Evaluator condition, Bindings bindings) {
         return map(input, batch -> filter(batch, width, condition, bindings));
-}
+    }
 
-public static RowBatch filter(RowBatch batch, int width, Evaluator condition, Bindings bindings) {
-RowBatch.Builder kept = RowBatch.builder();
-Vector verdicts = condition.evaluate(batch.toColumns(width), batch.size(), bindings);
-RowBatch.Cursor entry = batch.cursor();
-for (int i = 0; entry.next(); i++) {
-if (Evaluator.isTrue(checked(verdicts, i), i)) {
-kept.add(entry);
-}
-}
-return kept.build();
-}
+    public static RowBatch filter(RowBatch batch, int width, Evaluator condition, Bindings bindings) {
+        RowBatch.Builder kept = RowBatch.builder();
+        Vector verdicts = condition.evaluate(batch.toColumns(width), batch.size(), bindings);
+        RowBatch.Cursor entry = batch.cursor();
+        for (int i = 0; entry.next(); i++) {
+            if (Evaluator.isTrue(checked(verdicts, i), i)) {
+                kept.add(entry);
+            }
+        }
+        return kept.build();
+    }
 
     /**
      * The outputs of each row of {@code width} columns.
@@ -148,39 +148,41 @@ return kept.build();
     }
 
     /** Gives all of a stream to a reader on other threads, one at a time, and then runs {@code atEnd} on such a thread. */
-public static CompletableFuture<Done> drain(Job job, RowSource input, Consumer<RowBatch> reader, Runnable atEnd) {
-return Futures.repeat(() -> {
-List<RowBatch> rest = input.rest();
-List<RowBatch> batches = rest == null ? atHand(input) : rest;
-boolean isLast = rest != null || input.ended();
-if (batches.isEmpty() && !isLast) {
-return Futures.againAfter(input.await(job));
-}
-return job.offload(() -> {
-for (RowBatch batch : batches) {
-job.checkpoint();
-reader.accept(batch);
-Allowance.renew();
-}
-if (isLast) {
-atEnd.run();
-}
-return !isLast;
-});
-});
-}
+    public static CompletableFuture<Done> drain(Job job, RowSource input, Consumer<RowBatch> reader, Runnable atEnd) {
+        return Futures.repeat(() -> {
+            List<RowBatch> rest = input.rest();
+            List<RowBatch> batches = rest == null ? atHand(input) : rest;
+            boolean isLast = rest != null || input.ended();
+            if (batches.isEmpty() && !isLast) {
+                return Futures.againAfter(input.await(job));
+            }
+            return job.offload(() -> {
+                for (RowBatch batch : batches) {
+                    job.checkpoint();
+                    reader.accept(batch);
+                    Allowance.renew();
+                }
+                if (isLast) {
+                    atEnd.run();
+                }
+                return !isLast;
+            });
+        });
+    }
 
-private static List<RowBatch> atHand(RowSource input) {
-List<RowBatch> batches = new ArrayList<>();
-for (long bytes = 0; bytes < DRAINED_BYTES; bytes += 1 + batches.getLast().byteSize()) {
-RowBatch batch = input.poll();
-if (batch == null) {
-break;
-}
-batches.add(batch);
-}
-return batches;
-}
+    private static List<RowBatch> atHand(RowSource input) {
+        List<RowBatch> batches = new ArrayList<>();
+        for (long bytes = 0;
+                bytes < DRAINED_BYTES;
+                bytes += 1 + batches.getLast().byteSize()) {
+            RowBatch batch = input.poll();
+            if (batch == null) {
+                break;
+            }
+            batches.add(batch);
+        }
+        return batches;
+    }
 
     public static long byteSize(List<RowBatch> batches) {
         return batches.stream().mapToLong(RowBatch::byteSize).sum();

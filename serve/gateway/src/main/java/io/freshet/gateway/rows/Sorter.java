@@ -58,18 +58,18 @@ public final class Sorter {
     }
 
     /** About what sorting takes: the rows, an index of them, and a copy. */
-public static long memoryFor(long rows, long bytes, List<SortKey> keys) {
-return 2 * bytes + rows * (INDEX_BYTES_PER_ROW + (long) Integer.BYTES * keys.size());
-}
+    public static long memoryFor(long rows, long bytes, List<SortKey> keys) {
+        return 2 * bytes + rows * (INDEX_BYTES_PER_ROW + (long) Integer.BYTES * keys.size());
+    }
 
-/** Fails as sorting these rows would, if a key of one is an ERROR. */
-public static void checkKeys(RowBatch rows, List<SortKey> keys) {
-for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
-for (SortKey key : keys) {
-Rows.check(entry.data(), RowFormat.skip(entry.data(), entry.offset(), key.column()));
-}
-}
-}
+    /** Fails as sorting these rows would, if a key of one is an ERROR. */
+    public static void checkKeys(RowBatch rows, List<SortKey> keys) {
+        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+            for (SortKey key : keys) {
+                Rows.check(entry.data(), RowFormat.skip(entry.data(), entry.offset(), key.column()));
+            }
+        }
+    }
 
     private int[] all() {
         int[] order = new int[data.length];

@@ -346,12 +346,12 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
-public boolean isAlone() {
-return isSingleStatement() && sources.isUntouched();
-}
+    public boolean isAlone() {
+        return isSingleStatement() && sources.isUntouched();
+    }
 
-@Override
-public boolean writable() {
+    @Override
+    public boolean writable() {
         return !readOnly;
     }
 

@@ -57,7 +57,7 @@ class LongChainsTest {
                     new Plan.TableScan(database.catalog().table("s", name).orElseThrow()), database.contents(table()));
         }
         query.finish();
-RowBatch result = query.take(Integer.MAX_VALUE);
+        RowBatch result = query.take(Integer.MAX_VALUE);
 
         assertThat(result.size()).isEqualTo(4);
         assertThat(depths.getMax() - depths.getMin()).isBetween(100L, 4L * JOINS);

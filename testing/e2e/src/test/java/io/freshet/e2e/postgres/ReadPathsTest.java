@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(400)
 class ReadPathsTest {
     private static final int ROWS = 30_000;
-    private static final List<String> COLUMNS = List.of("id", "owner", "n", "amount", "ratio", "name", "code", "at", "day");
+    private static final List<String> COLUMNS =
+            List.of("id", "owner", "n", "amount", "ratio", "name", "code", "at", "day");
 
     /** A value for each column, from a number {@code i}. */
     private static final List<String> VALUES = List.of(
@@ -39,8 +40,12 @@ class ReadPathsTest {
             "date '2026-01-01' + (i % 29)::int");
 
     private static final List<List<String>> INDEXES = List.of(
-            List.of("at"), List.of("n", "at DESC"), List.of("name", "amount"), List.of("ratio DESC NULLS LAST", "id"),
-            List.of("day", "code", "id"), List.of("amount NULLS FIRST"));
+            List.of("at"),
+            List.of("n", "at DESC"),
+            List.of("name", "amount"),
+            List.of("ratio DESC NULLS LAST", "id"),
+            List.of("day", "code", "id"),
+            List.of("amount NULLS FIRST"));
 
     private Random random = new Random(0);
 
@@ -64,27 +69,44 @@ class ReadPathsTest {
                 Connection postgres = source.connect(source.primary);
                 Connection postgresEarlier = source.connect(source.primary)) {
             run(freshet, source.servers.createSource(name));
-            Stream.of("items", "owners", "visits").forEach(table -> run(freshet, "CREATE MATERIALIZED VIEW %s AS TABLE %s.%s".formatted(table, name, table)));
+            Stream.of("items", "owners", "visits")
+                    .forEach(table ->
+                            run(freshet, "CREATE MATERIALIZED VIEW %s AS TABLE %s.%s".formatted(table, name, table)));
             run(freshet, "CREATE VIEW mine WITH (security_barrier) AS SELECT * FROM items WHERE n <> 4");
-            run(freshet, "CREATE VIEW %s_mine WITH (security_barrier) AS SELECT * FROM %s.items WHERE n <> 4".formatted(name, name));
+            run(
+                    freshet,
+                    "CREATE VIEW %s_mine WITH (security_barrier) AS SELECT * FROM %s.items WHERE n <> 4"
+                            .formatted(name, name));
             INDEXES.forEach(keys -> run(freshet, "CREATE INDEX ON items (" + String.join(", ", keys) + ")"));
             Stream.of(freshet, earlier, postgres, postgresEarlier).forEach(each -> run(each, "SET TimeZone = 'UTC'"));
             StringBuilder plans = new StringBuilder();
             for (int round = 0; round < 12; round++) {
                 run(earlier, "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
-                Stream.of(earlier, postgresEarlier).forEach(each -> run(each, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM items"));
+                Stream.of(earlier, postgresEarlier)
+                        .forEach(each -> run(
+                                each, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM items"));
                 change(source, round);
                 run(freshet, "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
                 for (int i = 0; i < 60; i++) {
                     String query = randomQuery();
-                    String ours = random.nextInt(3) == 0 ? query.replace("@mine", name + "_mine").replace("@", name + ".") : query.replace("@", "");
-                    assertThat(run(i % 2 == 0 ? freshet : earlier, ours)).as(ours)
+                    String ours = random.nextInt(3) == 0
+                            ? query.replace("@mine", name + "_mine").replace("@", name + ".")
+                            : query.replace("@", "");
+                    assertThat(run(i % 2 == 0 ? freshet : earlier, ours))
+                            .as(ours)
                             .isEqualTo(run(i % 2 == 0 ? postgres : postgresEarlier, query.replace("@", "")));
                     plans.append(run(freshet, "EXPLAIN " + ours));
                 }
                 Stream.of(earlier, postgresEarlier).forEach(each -> run(each, "COMMIT"));
             }
-            assertThat(plans).contains("using index", "backwards", "automatic hash index", "by its count", "by its primary key at a replica", "is among");
+            assertThat(plans)
+                    .contains(
+                            "using index",
+                            "backwards",
+                            "automatic hash index",
+                            "by its count",
+                            "by its primary key at a replica",
+                            "is among");
             run(freshet, "DROP SOURCE " + name + " CASCADE");
         }
     }
@@ -93,28 +115,37 @@ class ReadPathsTest {
         int share = round % 4 == 0 ? 3 : 50;
         source.write(
                 "UPDATE items SET (n, at, owner) = (SELECT %s, %s, %s FROM (SELECT id + %d AS i) moved) WHERE id %% %d = %d"
-                        .formatted(VALUES.get(2), VALUES.get(7), VALUES.get(1), round + 1, share, random.nextInt(share)),
+                        .formatted(
+                                VALUES.get(2), VALUES.get(7), VALUES.get(1), round + 1, share, random.nextInt(share)),
                 "DELETE FROM items WHERE id %% 101 = %d".formatted(round),
-                "INSERT INTO items SELECT %s FROM generate_series(%d, %d) i".formatted(String.join(", ", VALUES), ROWS + 300 * round + 1, ROWS + 300 * round + 300),
+                "INSERT INTO items SELECT %s FROM generate_series(%d, %d) i"
+                        .formatted(String.join(", ", VALUES), ROWS + 300 * round + 1, ROWS + 300 * round + 300),
                 "UPDATE owners SET rank = rank + 1 WHERE id %% 5 = %d".formatted(round % 5));
     }
 
     private String randomQuery() {
         List<String> index = pick(INDEXES);
         int fixed = random.nextInt(index.size());
-        List<String> keys = index.stream().map(key -> key.split(" ")[0]).toList();
+        List<String> keys = index.stream().map(key -> key.replaceAll(" .*", "")).toList();
         StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
         keys.subList(0, fixed).forEach(column -> where.add(equality(column)));
         List<String> rest = keys.subList(fixed, keys.size());
         switch (random.nextInt(5)) {
             case 0 -> where.add(test(rest.getFirst()));
-            case 1 -> where.add("(%s, id) %s (%s, %s)".formatted(String.join(", ", rest), pick(List.of("<", "<=", ">", ">=")),
-                    rest.stream().map(this::value).collect(Collectors.joining(", ")), value("id")));
+            case 1 ->
+                where.add("(%s, id) %s (%s, %s)"
+                        .formatted(
+                                String.join(", ", rest),
+                                pick(List.of("<", "<=", ">", ">=")),
+                                rest.stream().map(this::value).collect(Collectors.joining(", ")),
+                                value("id")));
             case 2 -> where.add(test(pick(COLUMNS)));
             default -> {}
         }
         String direction = pick(List.of("", " DESC", " DESC NULLS LAST", " NULLS FIRST"));
-        String order = rest.stream().map(column -> column + direction).collect(Collectors.joining(", ", " ORDER BY ", ", id DESC"));
+        String order = rest.stream()
+                .map(column -> column + direction)
+                .collect(Collectors.joining(", ", " ORDER BY ", ", id DESC"));
         String page = order + " LIMIT " + random.nextInt(30) + " OFFSET " + pick(List.of(0, 0, 3, 700));
         String from = " FROM @" + pick(List.of("items", "items", "mine")) + where;
         String few = "(SELECT * FROM @items WHERE " + equality(pick(List.of("id", "owner"))) + ") i";
@@ -122,11 +153,22 @@ class ReadPathsTest {
             case 0 -> "SELECT min(%1$s), max(%1$s)".formatted(rest.getFirst()) + from;
             case 1 -> "SELECT count(*)" + from;
             case 2 -> "SELECT count(*), sum(id), max(name)" + from;
-            case 3 -> "SELECT * FROM @items WHERE " + equality(pick(List.of("id", "id", "owner", "code"))) + " ORDER BY id";
-            case 4 -> "SELECT i.id, o.* FROM %s %s JOIN @owners o ON %s ORDER BY 1, 2".formatted(few, pick(List.of("", "LEFT")), pick(List.of("o.id = i.owner", "o.code = i.code AND o.rank > 2")));
-            case 5 -> "SELECT o.id, count(i.id) FROM @owners o LEFT JOIN @mine i ON i.owner = o.id WHERE o.id IN (%s, %s) GROUP BY 1 ORDER BY 1".formatted(value("owner"), value("owner"));
-            case 6 -> "SELECT id FROM %s WHERE %s EXISTS (SELECT FROM @visits v WHERE (v.code, v.day, v.at, v.even) = (i.code, i.day, i.at, true)) ORDER BY 1".formatted(few, pick(List.of("", "NOT")));
-            case 7 -> "SELECT p.id, o.rank FROM (SELECT *" + from + page + ") p, @owners o WHERE o.id = p.owner ORDER BY 1";
+            case 3 ->
+                "SELECT * FROM @items WHERE " + equality(pick(List.of("id", "id", "owner", "code"))) + " ORDER BY id";
+            case 4 ->
+                "SELECT i.id, o.* FROM %s %s JOIN @owners o ON %s ORDER BY 1, 2"
+                        .formatted(
+                                few,
+                                pick(List.of("", "LEFT")),
+                                pick(List.of("o.id = i.owner", "o.code = i.code AND o.rank > 2")));
+            case 5 ->
+                "SELECT o.id, count(i.id) FROM @owners o LEFT JOIN @mine i ON i.owner = o.id WHERE o.id IN (%s, %s) GROUP BY 1 ORDER BY 1"
+                        .formatted(value("owner"), value("owner"));
+            case 6 ->
+                "SELECT id FROM %s WHERE %s EXISTS (SELECT FROM @visits v WHERE (v.code, v.day, v.at, v.even) = (i.code, i.day, i.at, true)) ORDER BY 1"
+                        .formatted(few, pick(List.of("", "NOT")));
+            case 7 ->
+                "SELECT p.id, o.rank FROM (SELECT *" + from + page + ") p, @owners o WHERE o.id = p.owner ORDER BY 1";
             // The view hides the rows on which this would fail.
             case 8 -> "SELECT id FROM @mine WHERE 100 / (n - 4) > 20 AND " + test(rest.getFirst()) + page;
             default -> "SELECT *" + from + page;
@@ -154,11 +196,14 @@ class ReadPathsTest {
 
     /** Now and then in another type, which may lie between the column's values or beyond them. */
     private String value(String column) {
-        String value = "(" + VALUES.get(COLUMNS.indexOf(column)).replaceAll("\\bi\\b", Integer.toString(random.nextInt(ROWS))) + ")";
+        String value =
+                "(" + VALUES.get(COLUMNS.indexOf(column)).replaceAll("\\bi\\b", Integer.toString(random.nextInt(ROWS)))
+                        + ")";
         return random.nextInt(5) > 0
                 ? value
                 : switch (column) {
-                    case "id", "owner", "n" -> pick(List.of(value + " + 0.5", value + "::bigint + 4294967296", value + "::numeric"));
+                    case "id", "owner", "n" ->
+                        pick(List.of(value + " + 0.5", value + "::bigint + 4294967296", value + "::numeric"));
                     case "amount" -> pick(List.of(value + " * 1.000", value + " + 0.001"));
                     case "ratio" -> value + "::real";
                     case "at" -> value + "::date";

@@ -70,10 +70,10 @@ public final class Filter {
     }
 
     boolean keepsEveryRow() {
-return keyColumns.isEmpty() && evaluator == null;
-}
+        return keyColumns.isEmpty() && evaluator == null;
+    }
 
-boolean canFail() {
+    boolean canFail() {
         return Conditions.canFail(residual);
     }
 

@@ -1,11 +1,11 @@
 package io.freshet.mirror.contents;
 
-import java.util.function.IntFunction;
 import io.freshet.core.row.RowBatch;
 import io.freshet.store.rows.Batches;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -34,22 +34,24 @@ public abstract class LazyRows extends AbstractList<RowBatch> {
         return of(batches.size(), index -> batches.get(index).get());
     }
 
-/** The batches from one on, which are lazy if these are. */
-public static List<RowBatch> from(List<RowBatch> rows, int first) {
-return rows instanceof LazyRows ? of(rows.size() - first, index -> rows.get(first + index)) : rows.subList(first, rows.size());
-}
+    /** The batches from one on, which are lazy if these are. */
+    public static List<RowBatch> from(List<RowBatch> rows, int first) {
+        return rows instanceof LazyRows
+                ? of(rows.size() - first, index -> rows.get(first + index))
+                : rows.subList(first, rows.size());
+    }
 
-private static LazyRows of(int size, IntFunction<RowBatch> batch) {
-return new LazyRows() {
-@Override
-public RowBatch get(int index) {
-return batch.apply(index);
-}
+    private static LazyRows of(int size, IntFunction<RowBatch> batch) {
+        return new LazyRows() {
+            @Override
+            public RowBatch get(int index) {
+                return batch.apply(index);
+            }
 
-@Override
-public int size() {
-return size;
-}
-};
-}
+            @Override
+            public int size() {
+                return size;
+            }
+        };
+    }
 }

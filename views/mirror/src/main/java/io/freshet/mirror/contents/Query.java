@@ -75,7 +75,9 @@ public record Query(
         long loose = added.looseBytes() + removed.looseBytes();
         long all = loose + added.runs().stream().mapToLong(Run::rowBytes).sum();
         int needed = (int) Math.min(
-                WORKING_KIB, (Math.min(all, MAX_COLLECTED_BYTES + heapBytesOfRuns()) + 2 * Math.min(loose, MAX_COLLECTED_BYTES)) >> 10);
+                WORKING_KIB,
+                (Math.min(all, MAX_COLLECTED_BYTES + heapBytesOfRuns()) + 2 * Math.min(loose, MAX_COLLECTED_BYTES))
+                        >> 10);
         WORKING_MEMORY.acquireUninterruptibly(needed);
         try {
             return Effort.until(() -> checkWanted(isWanted), () -> attempt(env));
@@ -193,13 +195,15 @@ public record Query(
     }
 
     /** An answer that is streamed keeps its runs on the heap, where nobody counts them. So under a filter it is collected if those are big. */
-private List<RowBatch> answer(Portions portions) {
-long ofRuns = portions.size() > FEW_PORTIONS ? heapBytesOfRuns() : 0;
-boolean streams = path != null && portions.size() > FEW_PORTIONS && (filter.keepsEveryRow() || (!filter.canFail() && ofRuns <= MAX_COLLECTED_BYTES));
-return streams ? portions : portions.collectedIfWithin(MAX_COLLECTED_BYTES + ofRuns);
-}
+    private List<RowBatch> answer(Portions portions) {
+        long ofRuns = portions.size() > FEW_PORTIONS ? heapBytesOfRuns() : 0;
+        boolean streams = path != null
+                && portions.size() > FEW_PORTIONS
+                && (filter.keepsEveryRow() || (!filter.canFail() && ofRuns <= MAX_COLLECTED_BYTES));
+        return streams ? portions : portions.collectedIfWithin(MAX_COLLECTED_BYTES + ofRuns);
+    }
 
-private long heapBytesOfRuns() {
-return added.runs().stream().mapToLong(Run::heapBytes).sum();
-}
+    private long heapBytesOfRuns() {
+        return added.runs().stream().mapToLong(Run::heapBytes).sum();
+    }
 }

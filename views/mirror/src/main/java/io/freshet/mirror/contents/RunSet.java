@@ -1,21 +1,19 @@
 package io.freshet.mirror.contents;
 
-import java.util.stream.Stream;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.runs.IndexKey;
 import io.freshet.mirror.runs.Run;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One view's rows, as a few runs and the changes that are not sorted yet. A change is only appended. Changes become a run when some
@@ -26,9 +24,9 @@ final class RunSet {
     private static final long LIGHT_BYTES = 256 << 10;
 
     /** Changes gather until they have the view's size, within these bounds, or until a read needs them sorted. */
-private static final long LEAST_SORTED_BYTES = 4 << 10;
+    private static final long LEAST_SORTED_BYTES = 4 << 10;
 
-private static final long MOST_UNSORTED_BYTES = LIGHT_BYTES / 4 * 3;
+    private static final long MOST_UNSORTED_BYTES = LIGHT_BYTES / 4 * 3;
 
     /** A run is merged with those smaller than it when they have so many times its size: while changes come, and once they rest. */
     private static final double BUSY_RATIO = 5;
@@ -50,7 +48,7 @@ private static final long MOST_UNSORTED_BYTES = LIGHT_BYTES / 4 * 3;
     private List<Run> runs = List.of();
 
     private List<IndexKey> keys;
-    
+
     private long sortingBytes;
     private long rowBytes;
     private long sorts;
@@ -111,11 +109,11 @@ private static final long MOST_UNSORTED_BYTES = LIGHT_BYTES / 4 * 3;
     }
 
     /** Gets ready for a read, and says whether that is best made now. */
-boolean settle(Filter filter) {
-if (unsorted.byteSize() > (unsorted.suits(filter) ? LIGHT_BYTES : 0)) {
-sortAll();
-merge();
-}
+    boolean settle(Filter filter) {
+        if (unsorted.byteSize() > (unsorted.suits(filter) ? LIGHT_BYTES : 0)) {
+            sortAll();
+            merge();
+        }
         if (isReleasing || unsorted.byteSize() + sortingBytes <= LIGHT_BYTES) {
             return true;
         }
@@ -126,11 +124,11 @@ merge();
     }
 
     /** Changes that add up to at least the rows that have the filter's key. */
-Changes candidates(Filter filter) {
-List<RowBatch> loose = new ArrayList<>(1);
-if (unsorted.byteSize() > 0) {
-loose.addAll(unsorted.suits(filter) ? List.of(unsorted.mayPass(filter)) : unsorted.all());
-}
+    Changes candidates(Filter filter) {
+        List<RowBatch> loose = new ArrayList<>(1);
+        if (unsorted.byteSize() > 0) {
+            loose.addAll(unsorted.suits(filter) ? List.of(unsorted.mayPass(filter)) : unsorted.all());
+        }
         sorting.values().forEach(loose::addAll);
         return new Changes(loose, List.of(), runs);
     }
@@ -165,11 +163,11 @@ loose.addAll(unsorted.suits(filter) ? List.of(unsorted.mayPass(filter)) : unsort
 
     void onTick() {
         if (++quietTicks > 1) {
-if (unsorted.byteSize() > LEAST_SORTED_BYTES) {
-sortAll();
-}
-merge();
-}
+            if (unsorted.byteSize() > LEAST_SORTED_BYTES) {
+                sortAll();
+            }
+            merge();
+        }
     }
 
     /** Does or starts whatever is due. */
@@ -201,9 +199,17 @@ merge();
         }
         if (unsorted.byteSize() > 0 && unsorted.byteSize() <= LIGHT_BYTES) {
             // Sorting the keys of the rows that remain is cheaper than merging those of all.
-boolean isOutgrown = reserved.isEmpty() && !runs.isEmpty() && rowBytes <= unsorted.byteSize();
-Run sorted = Run.of(unsorted.take(LIGHT_BYTES), isOutgrown ? List.of() : keys, memory.onHeap());
-install(isOutgrown ? runs : List.of(), isOutgrown ? Run.merge(Stream.concat(runs.stream(), Stream.of(sorted)).toList(), keys, memory.onHeap()) : sorted);
+            boolean isOutgrown = reserved.isEmpty() && !runs.isEmpty() && rowBytes <= unsorted.byteSize();
+            Run sorted = Run.of(unsorted.take(LIGHT_BYTES), isOutgrown ? List.of() : keys, memory.onHeap());
+            install(
+                    isOutgrown ? runs : List.of(),
+                    isOutgrown
+                            ? Run.merge(
+                                    Stream.concat(runs.stream(), Stream.of(sorted))
+                                            .toList(),
+                                    keys,
+                                    memory.onHeap())
+                            : sorted);
         }
     }
 
@@ -228,8 +234,6 @@ install(isOutgrown ? runs : List.of(), isOutgrown ? Run.merge(Stream.concat(runs
     private long gatheredBytes() {
         return Math.clamp(rowBytes, LEAST_SORTED_BYTES, MOST_UNSORTED_BYTES);
     }
-
-    
 
     private void merge() {
         List<Run> idle = idleRuns();

@@ -65,16 +65,16 @@ public final class ViewContents {
     }
 
     /** Changes that add up to the errors and at least the rows that pass the filter. */
-public Changes candidates(Filter filter) {
-return rows.candidates(filter).plus(errors());
-}
+    public Changes candidates(Filter filter) {
+        return rows.candidates(filter).plus(errors());
+    }
 
     /** Says whether a subscriber's filter is best answered now. If not, rows are being sorted or indexed for it. */
     public boolean prepare(Filter filter) {
         if (filter.keyColumns().isEmpty()) {
             return rows.settle(filter);
-}
-HashedKey key = new HashedKey(filter.keyColumns());
+        }
+        HashedKey key = new HashedKey(filter.keyColumns());
         boolean isSettled = rows.settle(filter);
         return (!indexes.use(key) || rows.isBuilt(key)) && isSettled;
     }

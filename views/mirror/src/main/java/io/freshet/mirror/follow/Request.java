@@ -24,11 +24,11 @@ public interface Request {
     boolean leaves(Catalog catalog);
 
     /** Whether the view must first be known to be current. A version at a given moment is the same whenever it is read. */
-default boolean needsConfirmation() {
-return true;
-}
+    default boolean needsConfirmation() {
+        return true;
+    }
 
-/** Its error if the definition that it waits at is replaced, and then forgotten. */
+    /** Its error if the definition that it waits at is replaced, and then forgotten. */
     SqlState whenOutlived();
 
     /** Whether nobody waits for the answer any more. */

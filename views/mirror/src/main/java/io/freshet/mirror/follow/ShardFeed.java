@@ -89,12 +89,12 @@ public final class ShardFeed {
         view.await(request, request.needsConfirmation() ? asked + 1 : 0);
         if (dropped.contains(ref.id())) {
             forget(ref.id());
-} else if (request.needsConfirmation()) {
-toConfirm.add(view);
-askForConfirmation();
-} else {
-view.answerWaiting();
-}
+        } else if (request.needsConfirmation()) {
+            toConfirm.add(view);
+            askForConfirmation();
+        } else {
+            view.answerWaiting();
+        }
         return view;
     }
 

@@ -11,8 +11,8 @@ sealed interface Blocks permits HeapBlocks, FileBlocks {
 
     void load(int block, Window into);
 
-/** Brings the starts of these blocks into the processor's cache, all at once. The result only keeps the reads from being dropped. */
-int touch(int[] blocks, int count);
+    /** Brings the starts of these blocks into the processor's cache, all at once. The result only keeps the reads from being dropped. */
+    int touch(int[] blocks, int count);
 
     /** Where a block lies, until another is loaded. */
     final class Window {

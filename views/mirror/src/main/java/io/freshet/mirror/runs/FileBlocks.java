@@ -17,8 +17,8 @@ final class FileBlocks implements Blocks {
     static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private static final int LINE_BYTES = 64;
-private static final int TOUCHED_LINES = 4;
-private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final int TOUCHED_LINES = 4;
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final MemorySegment file;
     private final long[] pages;
@@ -67,22 +67,23 @@ private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.w
     }
 
     @Override
-public int touch(int[] blocks, int size) {
-int sum = 0;
-for (int i = 0; i < size; i++) {
-long position = positionOf(blocks[i]);
-for (int line = 0; line < TOUCHED_LINES; line++) {
-sum += file.get(ValueLayout.JAVA_BYTE, Math.clamp(position + (long) line * LINE_BYTES, 0, file.byteSize() - 1));
-}
-}
-return sum;
-}
+    public int touch(int[] blocks, int size) {
+        int sum = 0;
+        for (int i = 0; i < size; i++) {
+            long position = positionOf(blocks[i]);
+            for (int line = 0; line < TOUCHED_LINES; line++) {
+                sum += file.get(
+                        ValueLayout.JAVA_BYTE, Math.clamp(position + (long) line * LINE_BYTES, 0, file.byteSize() - 1));
+            }
+        }
+        return sum;
+    }
 
-private long positionOf(int block) {
-return file.get(LONG, pages[block / PAGE_BLOCKS] + (long) Long.BYTES * (block % PAGE_BLOCKS));
-}
+    private long positionOf(int block) {
+        return file.get(LONG, pages[block / PAGE_BLOCKS] + (long) Long.BYTES * (block % PAGE_BLOCKS));
+    }
 
-private void require(boolean isSound) {
+    private void require(boolean isSound) {
         if (!isSound) {
             DiskException damage = new DiskException("cannot read a view's rows: their scratch file is damaged", null);
             onDamage.accept(damage);

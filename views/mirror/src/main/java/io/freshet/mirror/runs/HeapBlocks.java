@@ -50,13 +50,13 @@ final class HeapBlocks implements Blocks {
         into.end = starts[block + 1];
     }
 
-@Override
-public int touch(int[] blocks, int count) {
-int sum = 0;
-for (int i = 0; i < count; i++) {
-int end = starts[blocks[i] + 1] - 1;
-sum += data[Math.min(starts[blocks[i]], end)] + data[end];
-}
-return sum;
-}
+    @Override
+    public int touch(int[] blocks, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            int end = starts[blocks[i] + 1] - 1;
+            sum += data[Math.min(starts[blocks[i]], end)] + data[end];
+        }
+        return sum;
+    }
 }

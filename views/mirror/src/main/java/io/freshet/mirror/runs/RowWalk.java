@@ -23,8 +23,8 @@ final class RowWalk {
     /** Of the present row, or -1 until it is asked for. */
     private long place;
 
-@SuppressWarnings("unused") // It keeps the compiler from dropping the reads of prefetch.
-private int touched;
+    @SuppressWarnings("unused") // It keeps the compiler from dropping the reads of prefetch.
+    private int touched;
 
     /** Takes rows in order. */
     @FunctionalInterface
@@ -78,15 +78,15 @@ private int touched;
     }
 
     /** Hints that the rows at these places, which all have some, are about to be read. */
-void prefetch(long[] places, int size) {
-if (size > 1) {
-int[] blocks = new int[size];
-Arrays.setAll(blocks, i -> rows.blockOf(places[i]));
-touched = rows.blocks().touch(blocks, size);
-}
-}
+    void prefetch(long[] places, int size) {
+        if (size > 1) {
+            int[] blocks = new int[size];
+            Arrays.setAll(blocks, i -> rows.blockOf(places[i]));
+            touched = rows.blocks().touch(blocks, size);
+        }
+    }
 
-/** Stands before the first row of a stretch that is not empty. */
+    /** Stands before the first row of a stretch that is not empty. */
     RowWalk over(long firstPlace, long endPlace) {
         from = firstPlace;
         to = endPlace;

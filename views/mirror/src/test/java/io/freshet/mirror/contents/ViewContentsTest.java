@@ -209,7 +209,8 @@ class ViewContentsTest {
     private CompletableFuture<List<RowBatch>> run(Expr condition) {
         Filter filter = Filter.compile(VIEW, condition);
         sim.runUntil(() -> contents.prepare(filter));
-        CompletableFuture<List<RowBatch>> result = new Query(filter, contents.candidates(filter), Changes.NONE).run(env);
+        CompletableFuture<List<RowBatch>> result =
+                new Query(filter, contents.candidates(filter), Changes.NONE).run(env);
         sim.runUntil(result::isDone);
         return result;
     }

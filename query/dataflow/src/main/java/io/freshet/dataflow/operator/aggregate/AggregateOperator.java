@@ -40,7 +40,8 @@ public final class AggregateOperator extends HoldingOperator {
     private final RowBuilder newResults = new RowBuilder();
 
     /** {@code onlyGrows} says that no row of the input is ever taken back. */
-public AggregateOperator(Op.Aggregate aggregate, List<SqlType> inputTypes, boolean onlyGrows, Columns columns, Workspace workspace) {
+    public AggregateOperator(
+            Op.Aggregate aggregate, List<SqlType> inputTypes, boolean onlyGrows, Columns columns, Workspace workspace) {
         int keyCount = aggregate.keys().size();
         int[] liveFolds = columns.live().stream().filter(c -> c >= keyCount).toArray();
         List<Fold> folds = IntStream.of(liveFolds)

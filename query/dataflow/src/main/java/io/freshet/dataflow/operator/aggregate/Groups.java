@@ -25,7 +25,7 @@ public final class Groups {
         SUM(Sum.WORDS),
         WORD_EXTREMES(WordExtremes.WORDS),
         EXTREMES(0),
-RUNNING_EXTREMES(RunningExtremes.WORDS),
+        RUNNING_EXTREMES(RunningExtremes.WORDS),
         SPREAD(Spread.WORDS),
         LIST(0),
         PERCENTILES(Percentiles.WORDS),
@@ -115,7 +115,12 @@ RUNNING_EXTREMES(RunningExtremes.WORDS),
             case COUNT -> Method.COUNT;
             case COUNT_TOTAL -> Method.TOTAL;
             case SUM, AVG -> Method.SUM;
-            case MIN, MAX -> onlyGrows ? Method.RUNNING_EXTREMES : types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
+            case MIN, MAX ->
+                onlyGrows
+                        ? Method.RUNNING_EXTREMES
+                        : types.get(fold.columns().getFirst()).kind().isPlainWord()
+                                ? Method.WORD_EXTREMES
+                                : Method.EXTREMES;
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
             case STRING_AGG, ARRAY_AGG, ARRAY_OF_FIRST -> Method.LIST;
             case PERCENTILE_DISC, PERCENTILE_CONT -> Method.PERCENTILES;
@@ -134,7 +139,7 @@ RUNNING_EXTREMES(RunningExtremes.WORDS),
             case WORD_EXTREMES -> new WordExtremes(table, slot, store);
             case EXTREMES -> new Extremes(table, type, store.sortedBag());
             case RUNNING_EXTREMES -> new RunningExtremes(table, slot, type);
-case SPREAD -> new Spread(table, slot, type);
+            case SPREAD -> new Spread(table, slot, type);
             case LIST -> new Listing(table, need.order, types, store.sortedBag());
             case PERCENTILES -> new Percentiles(table, slot, need.valueOrder(type), store.rankedBag());
             case MODE -> new Mode(table, need.valueOrder(type), store);

@@ -9,8 +9,8 @@ import io.freshet.dataflow.state.Blobs;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.value.ValueOrder;
 import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.value.ValueOrder;
 
 /** {@code min} and {@code max} of rows that are never taken back, which take no more than those two values. Ties go as in {@link Extremes}. */
 final class RunningExtremes implements Accumulator {
@@ -65,10 +65,12 @@ final class RunningExtremes implements Accumulator {
 
     private int compare(Vector values, int row, Vector kept) {
         int sign = order.compare(values, row, kept, 0);
-        boolean isSameWord = values.tag(row) == RowFormat.WORD && kept.tag(0) == RowFormat.WORD && values.word(row) == kept.word(0);
+        boolean isSameWord =
+                values.tag(row) == RowFormat.WORD && kept.tag(0) == RowFormat.WORD && values.word(row) == kept.word(0);
         return sign != 0 || isSameWord
                 ? sign
-                : Slice.of(newValue.clear().add(values, row)).compareUnsigned(Slice.of(oldValue.clear().add(kept, 0)));
+                : Slice.of(newValue.clear().add(values, row))
+                        .compareUnsigned(Slice.of(oldValue.clear().add(kept, 0)));
     }
 
     private Vector valueAt(int group, int slot) {
@@ -90,6 +92,9 @@ final class RunningExtremes implements Accumulator {
         }
         boolean isWord = values.tag(row) == RowFormat.WORD;
         table.setWord(group, slot, isWord ? values.word(row) : 0);
-        table.setWord(group, slot + 1, isWord ? StateStore.NONE : blobs.add(values.heap(), values.offset(row), values.length(row)));
+        table.setWord(
+                group,
+                slot + 1,
+                isWord ? StateStore.NONE : blobs.add(values.heap(), values.offset(row), values.length(row)));
     }
 }
