@@ -88,6 +88,10 @@ final class JvmOptions {
         return List.of(
                 "-XX:ParallelGCThreads=" + Math.clamp(coresEach, 4, 16),
                 "-XX:MaxTenuringThreshold=1", // What outlasts a step is state.
+                // A fill's slow collections would grow the heap by a fifth of its limit, again and again, and the
+                // young generation would touch fresh memory each time. See journal/workers-at-work.md.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1ExpandByPercentOfAvailable=1",
                 "-XX:G1PeriodicGCInterval=120000");
     }
 
