@@ -39,12 +39,27 @@ def direction():
 
 def tied(one="x", other="y"):
     left, right = pair()
-    return pick([*[f"{one}.k = {other}.k"] * 3, "true", f"{one}.{left} = {other}.{right}", f"{one}.k IS NOT DISTINCT FROM {other}.k"])
+    return pick(
+        [
+            *[f"{one}.k = {other}.k"] * 3,
+            "true",
+            f"{one}.{left} = {other}.{right}",
+            f"{one}.k IS NOT DISTINCT FROM {other}.k",
+        ]
+    )
 
 
 def kept(alias):
     column = pick(list(COLUMNS))
-    return pick(["true", "true", f"{alias}.id % 3 > 0", f"{alias}.{column} {order()} {value(draw, column, 0)}", f"{alias}.k = 2"])
+    return pick(
+        [
+            "true",
+            "true",
+            f"{alias}.id % 3 > 0",
+            f"{alias}.{column} {order()} {value(draw, column, 0)}",
+            f"{alias}.k = 2",
+        ]
+    )
 
 
 def table():
@@ -92,7 +107,10 @@ def within():
 
 def latest():
     own, outer = pair()
-    by, frame = f"ORDER BY {own} {direction()}, id", pick(["", "ROWS UNBOUNDED PRECEDING", "GROUPS UNBOUNDED PRECEDING"])
+    by, frame = (
+        f"ORDER BY {own} {direction()}, id",
+        pick(["", "ROWS UNBOUNDED PRECEDING", "GROUPS UNBOUNDED PRECEDING"]),
+    )
     listed = f"array_agg({pick(['id', 'i', 'a', 't'])} {by}){pick(['', ' FILTER (WHERE id % 2 = 0)'])}"
     listed = listed.replace("(a ", "(k ")
     return pick(
@@ -136,7 +154,9 @@ def write(statement):
 
 def insertion(name, share):
     ids = [n for n in range(SIZES[name]) if draw.random() < share] or [0]
-    rows = (f"({n}, {pick(['NULL', *range(7)])}, {', '.join(value(draw, each, 0.15) for each in COLUMNS)})" for n in ids)
+    rows = (
+        f"({n}, {pick(['NULL', *range(7)])}, {', '.join(value(draw, each, 0.15) for each in COLUMNS)})" for n in ids
+    )
     return f"INSERT INTO {name} VALUES {', '.join(rows)} ON CONFLICT DO NOTHING"
 
 
