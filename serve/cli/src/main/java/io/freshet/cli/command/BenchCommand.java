@@ -180,7 +180,8 @@ final class BenchCommand extends LumenCommand {
     }
 
     private Report measureOnOwnCluster(List<Bench.Options> drivers) throws IOException {
-        Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
+        postgres.reserveCores();
+ Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
         ClusterConfig config = options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout);
         try (TemporaryCluster temporary = new TemporaryCluster(config.withAllowFaults(true), dir)) {
             start(temporary.cluster(), err());

@@ -1,5 +1,6 @@
 package io.freshet.cli.command;
 
+import org.jspecify.annotations.Nullable;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Source;
@@ -37,10 +38,21 @@ final class PostgresOptions implements AutoCloseable {
     private boolean hold;
 
     private final List<PostgresCluster> started = new ArrayList<>();
+ private @Nullable CoreSplit cores;
 
     boolean isUsed() {
         require(!hold || own || !given.isEmpty(), "--hold needs --postgres or --postgres-at");
         return own || !given.isEmpty();
+    }
+
+    /** Keeps half of a big machine for the servers that it will start. A cluster that starts afterwards plans for the rest. */
+    void reserveCores() {
+        if (own) {
+            cores = CoreSplit.ofThisProcess().orElse(null);
+        }
+        if (cores != null) {
+            cores.leaveServersCores();
+        }
     }
 
     /** The clusters for a workload, which are started if they were not given. */
@@ -52,7 +64,7 @@ final class PostgresOptions implements AutoCloseable {
         for (Source source : workload.sources()) {
             String urls = given.get(source.sqlName());
             require(urls != null || own, "--postgres-at is missing for " + source.sqlName());
-            pairs.put(source, urls == null ? start() : parse(urls));
+            pairs.put(source, urls != null ? parse(urls) : cores == null ? start() : cores.onServersCores(this::start));
         }
         return new Primaries(pairs, hold);
     }

@@ -1,0 +1,73 @@
+package io.freshet.cli.command;
+
+import io.freshet.cli.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Half of this process's cores for the benchmark's PostgreSQL servers, and half for itself and its cluster. Linux may share a core
+ * out by sessions, and each of 800 backends is one: see {@code journal/postgres-speed.md}.
+ */
+record CoreSplit(List<Integer> servers, List<Integer> rest) {
+    private static final int LEAST_CORES = 16;
+    private static final String ALLOWED = "Cpus_allowed_list:";
+
+    /** None if the halves would be too small to take each other's bursts. */
+    static Optional<CoreSplit> ofThisProcess() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith(ALLOWED))
+                    .findFirst()
+                    .filter(_ -> Runtime.getRuntime().availableProcessors() >= LEAST_CORES)
+                    .map(line -> of(line.substring(ALLOWED.length()).strip()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Of a list such as {@code 0-7,12}. */
+    static CoreSplit of(String list) {
+        List<Integer> cores = Arrays.stream(list.split(","))
+                .map(range -> range.split("-", 2))
+                .flatMapToInt(ends -> IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+                .boxed()
+                .toList();
+        return new CoreSplit(cores.subList(cores.size() / 2, cores.size()), cores.subList(0, cores.size() / 2));
+    }
+
+    /** For this process, and those that it starts from now on. */
+    void leaveServersCores() {
+        moveTo(rest);
+    }
+
+    <T> T onServersCores(Supplier<T> starter) {
+        moveTo(servers);
+        try {
+            return starter.get();
+        } finally {
+            moveTo(rest);
+        }
+    }
+
+    private static void moveTo(List<Integer> cores) {
+        String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        try {
+            Process taskset = new ProcessBuilder(
+                            "taskset", "--all-tasks", "--pid", "--cpu-list", list, Long.toString(ProcessHandle.current().pid()))
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            CommandException.require(taskset.onExit().join().exitValue() == 0, "taskset could not move the benchmark to cores " + list);
+        } catch (IOException e) {
+            throw new CommandException("--postgres needs taskset, from util-linux: " + e.getMessage());
+        }
+    }
+}
