@@ -53,5 +53,5 @@ Two it missed, and real servers showed:
 
 ## Left over
 
-- `PostgresSourceDef` still has PostgreSQL's servers and publication, and `Upstream` its oids. The gateway still calls `PostgresSources` for the statements, and `UsedNames` for names.
+- `PostgresSourceDef` still has PostgreSQL's servers and publication, and `Upstream` its oids. The gateway is given a `SourceAdmin`, and no longer depends on the connector.
 - The probe is wired into the controller by itself. `Timeline`, `Visibility` and `Mark` are in the interface in PostgreSQL's shapes. MySQL could fill them. Kafka would need a cursor of its own on each batch.

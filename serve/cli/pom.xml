@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-worker</artifactId>
       <version>${project.version}</version>
     </dependency>

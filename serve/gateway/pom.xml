@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-postgres</artifactId>
+      <artifactId>freshet-capture</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

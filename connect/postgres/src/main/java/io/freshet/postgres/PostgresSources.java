@@ -1,5 +1,7 @@
 package io.freshet.postgres;
 
+import io.freshet.connect.api.UsedNames;
+import io.freshet.connect.api.SourceAdmin;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -7,7 +9,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
-import io.freshet.postgres.feed.UsedNames;
+import io.freshet.postgres.feed.NameCheck;
 import io.freshet.postgres.server.DefaultZone;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
@@ -26,13 +28,10 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
-public final class PostgresSources {
+/** What the statements about a source do on its servers. */
+public final class PostgresSources implements SourceAdmin {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(3);
-
-    /** What the catalog is to do, and what the user is to be told. */
-    public record Outcome(List<CatalogChange> changes, List<String> notices) {}
 
     private interface Work {
         void run(Session session) throws SQLException, InterruptedException;
@@ -44,7 +43,7 @@ public final class PostgresSources {
         this.config = config;
     }
 
-    /** Checks the servers, and describes the publication's tables. It changes nothing on them. */
+    @Override
     public Outcome create(long id, String name, String primary, List<String> standbys, String publication) {
         if (config.names(Role.CAPTURE).isEmpty()) {
             throw new SqlException(
@@ -69,7 +68,7 @@ public final class PostgresSources {
         }
     }
 
-    /** Checks other servers for the source. */
+    @Override
     public Outcome move(PostgresSourceDef source, String primary, List<String> standbys) {
         PostgresSourceDef moved = source.on(servers(primary, standbys));
         try (Sessions sessions = new Sessions(config)) {
@@ -79,7 +78,7 @@ public final class PostgresSources {
         }
     }
 
-    /** Drops the slots on the servers that the source has left, and says which could not be dropped. */
+    @Override
     public List<String> leave(PostgresSourceDef before, PostgresSourceDef after) {
         List<String> kept =
                 after.servers().stream().map(PostgresSourceDef.Server::toString).toList();
@@ -95,16 +94,12 @@ public final class PostgresSources {
         return clean(before, gone, false);
     }
 
-    /** Drops a dropped source's slots and its hold, and says what could not be. */
+    @Override
     public List<String> remove(PostgresSourceDef source) {
         return clean(source, source.servers(), true);
     }
 
-    /**
-     * Installs or removes the hold on the primary.
-     *
-     * @param owner the URL of a role that may make triggers, for this once; null for the source's own
-     */
+    @Override
     public void setHold(PostgresSourceDef source, @Nullable String owner, boolean installed) {
         PostgresSourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
         Hold hold = Hold.of(source, config);
@@ -142,18 +137,14 @@ public final class PostgresSources {
         }
     }
 
-    /**
-     * What the names mean on the primary now. If several servers say that they are one, all must agree.
-     *
-     * @param servers those that may be the primary
-     */
+    @Override
     public UsedNames.Verdict check(UsedNames names, List<PostgresSourceDef.Server> servers) {
         List<UsedNames.Verdict> verdicts = new ArrayList<>();
         for (PostgresSourceDef.Server server : servers) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
-                    verdicts.add(names.on(
+                    verdicts.add(new NameCheck(names).on(
                             Publication.describe(session, names.source().publication())
                                     .layout()));
                 }
@@ -164,7 +155,7 @@ public final class PostgresSources {
         return verdicts.stream().distinct().count() == 1 ? verdicts.getFirst() : new UsedNames.Verdict.Unknown();
     }
 
-    /** The time zone of the database's clients that choose none, if a server answers. */
+    @Override
     public Optional<String> defaultZone(PostgresSourceDef source) {
         for (PostgresSourceDef.Server server : source.servers()) {
             try {

@@ -1,5 +1,8 @@
 package io.freshet.gateway;
 
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.connect.api.SourceAdmin;
+import java.util.function.Function;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
@@ -47,7 +50,7 @@ public final class GatewayNode implements Node {
     private final List<Listener> listeners;
     private final CompletableFuture<?> warm;
 
-    private GatewayNode(NettyEnv env) {
+    private GatewayNode(NettyEnv env, Function<ClusterConfig, SourceAdmin> admins) {
         Metrics metrics = new Metrics(env.metrics());
         mirror = Mirror.start(env);
         controller = new ControllerClient(env, mirror::adopt);
@@ -60,7 +63,7 @@ public final class GatewayNode implements Node {
 
         TransactionIds ids = new TransactionIds(env, controller);
         NettyEnv watching = env.fork("monitor");
-        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids));
+        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins));
         watching.execute(() -> ViewRenewal.start(watching, controller, () -> Statements.newId(watching.random())));
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users = new Users(
@@ -71,7 +74,7 @@ public final class GatewayNode implements Node {
             List<SqlServer> servers = new ArrayList<>();
             for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
                 NettyEnv loop = env.fork(name + "-" + i);
-                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
+                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins);
                 SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
@@ -84,7 +87,7 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins);
             Feeds feeds = new Feeds(cluster);
             SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));
@@ -101,8 +104,8 @@ public final class GatewayNode implements Node {
     }
 
     /** Starts a gateway. Call it on the node's loop. */
-    public static Node start(Env env) {
-        return new GatewayNode((NettyEnv) env);
+    public static Node start(Env env, Function<ClusterConfig, SourceAdmin> admins) {
+        return new GatewayNode((NettyEnv) env, admins);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.UsedNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.expr.SqlType;
@@ -10,7 +11,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.feed.UsedNames.Verdict;
+import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.postgres.server.Layout;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
@@ -107,7 +108,7 @@ class UsedNamesTest {
     }
 
     private Verdict verdict(String statement, Layout.Table... present) {
-        return UsedNames.of(bind(statement), catalog).getFirst().on(new Layout("", List.of(present)));
+        return new NameCheck(UsedNames.of(bind(statement), catalog).getFirst()).on(new Layout("", List.of(present)));
     }
 
     private Bound.Define bind(String statement) {

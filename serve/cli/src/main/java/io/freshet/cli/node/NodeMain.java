@@ -1,5 +1,6 @@
 package io.freshet.cli.node;
 
+import io.freshet.postgres.PostgresSources;
 import io.freshet.connect.capture.CaptureNode;
 import io.freshet.controller.ControllerNode;
 import io.freshet.gateway.GatewayNode;
@@ -66,7 +67,7 @@ public final class NodeMain {
             case WORKER -> WorkerNode.start(env);
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
-            case GATEWAY -> GatewayNode.start(env);
+            case GATEWAY -> GatewayNode.start(env, PostgresSources::new);
             case CAPTURE -> CaptureNode.start(env, new PostgresConnector(env));
             case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };

@@ -1,5 +1,8 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.connect.api.SourceAdmin;
+import java.util.function.Function;
 import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
@@ -60,6 +63,7 @@ public final class Cluster {
     private final Meters meters;
     private final Throttle throttle;
     private final TransactionIds transactionIds;
+ private final Function<ClusterConfig, SourceAdmin> admins;
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
@@ -80,7 +84,9 @@ public final class Cluster {
             Mirror mirror,
             Meters meters,
             Throttle throttle,
-            TransactionIds transactionIds) {
+            TransactionIds transactionIds,
+ Function<ClusterConfig, SourceAdmin> admins) {
+ this.admins = admins;
         this.transactionIds = transactionIds;
         this.env = env;
         this.startedAt = env.nanoTime();
@@ -105,7 +111,12 @@ public final class Cluster {
         return mirror;
     }
 
-    public FailingRows failingRows() {
+    /** Its methods block, so they are for other threads. */
+ public SourceAdmin sourceAdmin() {
+ return admins.apply(env.config());
+ }
+
+ public FailingRows failingRows() {
         return failingRows;
     }
 

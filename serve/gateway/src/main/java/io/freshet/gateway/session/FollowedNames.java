@@ -17,9 +17,9 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.access.Revocation;
 import io.freshet.plan.access.RoleChange;
-import io.freshet.postgres.PostgresSources;
-import io.freshet.postgres.feed.UsedNames;
-import io.freshet.postgres.feed.UsedNames.Verdict;
+import io.freshet.connect.api.SourceAdmin;
+import io.freshet.connect.api.UsedNames;
+import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -206,7 +206,7 @@ final class FollowedNames {
                 primary != null && source.servers().contains(primary.server())
                         ? List.of(primary.server())
                         : source.servers();
-        return job.offload(() -> new PostgresSources(session.cluster.env().config()).check(names, servers));
+        return job.offload(() -> session.cluster.sourceAdmin().check(names, servers));
     }
 
     private @Nullable SourceStatus statusOf(PostgresSourceDef source) {

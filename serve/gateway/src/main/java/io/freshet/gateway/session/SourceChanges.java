@@ -9,7 +9,7 @@ import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
-import io.freshet.postgres.PostgresSources;
+import io.freshet.connect.api.SourceAdmin;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.List;
@@ -20,11 +20,11 @@ import java.util.stream.Stream;
 /** Runs CREATE, ALTER and DROP SOURCE. They reach other servers, so each is a transaction of its own. */
 final class SourceChanges {
     private final Session session;
-    private final PostgresSources servers;
+    private final SourceAdmin servers;
 
     SourceChanges(Session session) {
         this.session = session;
-        this.servers = new PostgresSources(session.cluster.env().config());
+        this.servers = session.cluster.sourceAdmin();
     }
 
     CompletableFuture<Result> run(Job job, Bound.ManageSource bound, Catalog catalog) {
@@ -54,7 +54,7 @@ final class SourceChanges {
                 commit(
                         job,
                         bound,
-                        new PostgresSources.Outcome(
+                        new SourceAdmin.Outcome(
                                 List.of(new CatalogChange.AlterSource(
                                         source.get().resynced())),
                                 List.of()));
@@ -74,7 +74,7 @@ final class SourceChanges {
         return done.thenApply(_ -> new Result.Tag(statement.tag()));
     }
 
-    private CompletableFuture<Catalog> commit(Job job, Bound.ManageSource bound, PostgresSources.Outcome outcome) {
+    private CompletableFuture<Catalog> commit(Job job, Bound.ManageSource bound, SourceAdmin.Outcome outcome) {
         outcome.notices().forEach(session::notice);
         List<CatalogChange> changes = Stream.concat(bound.changes().stream(), outcome.changes().stream())
                 .toList();

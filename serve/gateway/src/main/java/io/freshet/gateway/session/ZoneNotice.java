@@ -13,7 +13,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Plan;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.postgres.PostgresSources;
+import io.freshet.connect.api.SourceAdmin;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -48,7 +48,7 @@ record ZoneNotice(Session session, Job job, CachedStatement statement) {
     }
 
     private CompletableFuture<Optional<String>> zoneOf(PostgresSourceDef source) {
-        return job.offload(() -> new PostgresSources(session.cluster.env().config()).defaultZone(source))
+        return job.offload(() -> session.cluster.sourceAdmin().defaultZone(source))
                 .applyToEither(job.sleep(PATIENCE).thenApply(_ -> Optional.empty()), zone -> zone);
     }
 

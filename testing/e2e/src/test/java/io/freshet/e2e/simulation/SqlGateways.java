@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.postgres.PostgresSources;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
@@ -53,7 +54,8 @@ final class SqlGateways {
                 gateway.mirror,
                 Meters.in(env.metrics()),
                 throttle,
-                new TransactionIds(env, gateway.controller()));
+                new TransactionIds(env, gateway.controller()),
+ PostgresSources::new);
         servers.put(
                 env.self().name(),
                 new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));
