@@ -1,15 +1,15 @@
 package io.freshet.postgres;
 
-import io.freshet.connect.api.UsedNames;
 import io.freshet.connect.api.SourceAdmin;
+import io.freshet.connect.api.UsedNames;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.feed.NameCheck;
+import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.server.DefaultZone;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
@@ -144,8 +144,8 @@ public final class PostgresSources implements SourceAdmin {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
-                    verdicts.add(new NameCheck(names).on(
-                            Publication.describe(session, names.source().publication())
+                    verdicts.add(new NameCheck(names)
+                            .on(Publication.describe(session, names.source().publication())
                                     .layout()));
                 }
             } catch (SQLException e) {

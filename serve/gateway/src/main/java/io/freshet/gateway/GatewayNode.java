@@ -1,8 +1,6 @@
 package io.freshet.gateway;
 
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.connect.api.SourceAdmin;
-import java.util.function.Function;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
@@ -27,6 +25,7 @@ import io.freshet.mirror.Mirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {

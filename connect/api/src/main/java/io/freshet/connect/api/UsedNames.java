@@ -6,20 +6,15 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail.Enumeration;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.sql.bound.Bound;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**

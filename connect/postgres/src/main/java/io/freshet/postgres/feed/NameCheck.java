@@ -1,34 +1,22 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.connect.api.UsedNames;
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
-import io.freshet.expr.SqlType;
+import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.expr.TypeDetail.Enumeration;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.FollowedTables;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.PostgresSourceDef;
-import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.RoleChange;
 import io.freshet.postgres.server.Layout;
-import io.freshet.sql.bound.Bound;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Compares the names that a statement has used with the tables that a primary has now. */
 public record NameCheck(UsedNames used) {
-        public Verdict on(Layout layout) {
-        Map<Long, String> names = TableNames.of(used.catalog(), used.source(), layout).giveTo(layout);
+    public Verdict on(Layout layout) {
+        Map<Long, String> names =
+                TableNames.of(used.catalog(), used.source(), layout).giveTo(layout);
         Map<String, Layout.Table> holders = new HashMap<>();
         layout.tables().forEach(table -> holders.put(names.get(table.oid()), table));
         LostSchemas lost = new LostSchemas(used.source(), used.tables(), layout);
@@ -38,7 +26,9 @@ public record NameCheck(UsedNames used) {
             if (holder == null && table.original() != null) {
                 return new Verdict.Gone(table);
             }
-            if (holder == null || !is(table, holder, lost) || (used.use() == UsedNames.Use.COLUMNS && !hasItsColumns(table, holder))) {
+            if (holder == null
+                    || !is(table, holder, lost)
+                    || (used.use() == UsedNames.Use.COLUMNS && !hasItsColumns(table, holder))) {
                 return new Verdict.Changed("table " + table.qualifiedName());
             }
         }

@@ -66,6 +66,7 @@ public final class CatalogWatch {
      * @param thorough whether new tables are looked for even if they were a moment ago
      */
     public Layout refresh(boolean thorough) throws SQLException {
+        parents.ask();
         boolean due = thorough || System.nanoTime() - censusAtNanos >= CENSUS_PERIOD.toNanos();
         if (!text("EXECUTE fingerprint").equals(fingerprint)
                 || (due && !takeCensus().equals(census))) {
@@ -79,8 +80,8 @@ public final class CatalogWatch {
         return fingerprint.startsWith("false");
     }
 
-    /** The oids of the tables that may have had a partition or child since the last call, which no description has shown. */
-    public Set<Long> takeVisited() throws SQLException {
+    /** The oids of the tables that may have had a partition or child which no description has shown, as the refreshes since the last call have found. */
+    public Set<Long> takeVisited() {
         return parents.takeStirred();
     }
 

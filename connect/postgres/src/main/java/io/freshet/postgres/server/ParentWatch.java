@@ -69,9 +69,12 @@ final class ParentWatch {
                 stirred.addAll(lineage);
             }
         });
-        lineages.keySet().stream()
-                .filter(oid -> !before.containsKey(oid))
-                .forEach(oid -> statements.add(prepare(nameOf(oid), List.of(oid))));
+        lineages.forEach((oid, lineage) -> {
+            if (!before.containsKey(oid)) {
+                statements.add(prepare(nameOf(oid), List.of(oid)));
+                stirred.addAll(lineage);
+            }
+        });
         if (!lineages.isEmpty()) {
             statements.add(prepare(ALL, lineages.keySet()));
         }
@@ -79,8 +82,11 @@ final class ParentWatch {
         allParsedAt = "";
     }
 
-    /** The parents that may have been altered since the last call or were not watched for all of that time, and all above them. */
-    Set<Long> takeStirred() throws SQLException {
+    /**
+     * Asks which parents have stirred. The catalog must be read afterwards: a child's coming stirs its parent and its going need
+     * not, so one that is not in the catalog then must have gone.
+     */
+    void ask() throws SQLException {
         String before = allParsedAt;
         allParsedAt = lineages.isEmpty() ? before : session.one("EXECUTE " + ALL, row -> row.getString(1));
         if (!allParsedAt.equals(before)) {
@@ -97,6 +103,10 @@ final class ParentWatch {
                 }
             }
         }
+    }
+
+    /** Since the last call, the parents that were found to have stirred or were not always watched, and all above them. */
+    Set<Long> takeStirred() {
         Set<Long> taken = Set.copyOf(stirred);
         stirred.clear();
         return taken;

@@ -46,7 +46,8 @@ class FailoverModelTest {
 
     @Test
     void rivalPromotionsAreToldApartOnlyByTheirDigests() {
-        assertThatThrownBy(() -> IntStream.range(0, SEEDS).forEach(seed -> new World(seed, false, new HashSet<>()).run()))
+        assertThatThrownBy(
+                        () -> IntStream.range(0, SEEDS).forEach(seed -> new World(seed, false, new HashSet<>()).run()))
                 .hasMessageContaining("share");
     }
 
@@ -73,7 +74,8 @@ class FailoverModelTest {
         private final boolean hasDigests;
         private final Set<String> outcomes;
         private final SplittableRandom random;
-        private final List<Server> servers = IntStream.range(0, 4).mapToObj(Server::new).toList();
+        private final List<Server> servers =
+                IntStream.range(0, 4).mapToObj(Server::new).toList();
         private final PostgresSourceDef source = new PostgresSourceDef(
                 1, "s", servers.stream().map(server -> server.address).toList(), "p", 0, 0);
         private List<Long> taken = List.of(-1L);
@@ -134,7 +136,8 @@ class FailoverModelTest {
                         new History.Promotion(left, left + 1, server.records.size(), hasDigests ? clock : null);
                 server.history = new History(
                         new Timeline(1, left + 1),
-                        Stream.concat(server.history.promotions().stream(), Stream.of(promotion)).toList());
+                        Stream.concat(server.history.promotions().stream(), Stream.of(promotion))
+                                .toList());
                 server.records.add(-clock);
                 server.standby = false;
             }
@@ -162,9 +165,19 @@ class FailoverModelTest {
             Provenance origin = new Provenance(followed.timeline(), 0, 0, null, null, followed.promotions(), null);
             Survey survey = survey(origin);
             try {
-                take(survey, survey.choose(
-                        new Standing(taken.size(), lastCommit(), origin.toOrigin(), null, Map.of(), null, null, null),
-                        random.nextBoolean()));
+                take(
+                        survey,
+                        survey.choose(
+                                new Standing(
+                                        taken.size(),
+                                        lastCommit(),
+                                        origin.toOrigin(),
+                                        null,
+                                        Map.of(),
+                                        null,
+                                        null,
+                                        null),
+                                random.nextBoolean()));
             } catch (Stall stall) {
                 if (stall.kind() == Stall.Kind.STOPPED_FOR_GOOD) {
                     assertThat(servers)
@@ -175,7 +188,9 @@ class FailoverModelTest {
                     outcomes.add("stops");
                     return false;
                 }
-                assertThat(isHealthy()).as("%s, in seed %d", stall.reason(), seed).isFalse();
+                assertThat(isHealthy())
+                        .as("%s, in seed %d", stall.reason(), seed)
+                        .isFalse();
                 outcomes.add("waits");
             }
             return true;
@@ -201,8 +216,10 @@ class FailoverModelTest {
                     silences.add(server.address + " is silent");
                 }
             }
-            List<Sighting> heard =
-                    servers.stream().map(server -> server.last).filter(Objects::nonNull).toList();
+            List<Sighting> heard = servers.stream()
+                    .map(server -> server.last)
+                    .filter(Objects::nonNull)
+                    .toList();
             return Survey.of(source, answering, heard, silences, origin, (_, _) -> false);
         }
 
@@ -220,7 +237,10 @@ class FailoverModelTest {
             assertThat(common)
                     .as("the records of %s that are the log's, for %s, in seed %d", chosen.address, reason, seed)
                     .isGreaterThanOrEqualTo(reason == null ? taken.size() : lastCommit());
-            outcomes.add(reason != null ? reason : chosen.history.equals(followed) ? "goes on" : "goes on after a promotion");
+            outcomes.add(
+                    reason != null
+                            ? reason
+                            : chosen.history.equals(followed) ? "goes on" : "goes on after a promotion");
             chosen.hasSlot = true;
             taken = List.copyOf(chosen.records);
             followed = chosen.history;
@@ -245,7 +265,8 @@ class FailoverModelTest {
 
         private static int common(List<Long> one, List<Long> other) {
             int length = 0;
-            while (length < Math.min(one.size(), other.size()) && one.get(length).equals(other.get(length))) {
+            while (length < Math.min(one.size(), other.size())
+                    && one.get(length).equals(other.get(length))) {
                 length++;
             }
             return length;

@@ -1,8 +1,9 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.connect.api.UsedNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.UsedNames;
+import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
@@ -11,7 +12,6 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
-import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.postgres.server.Layout;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;

@@ -181,7 +181,7 @@ final class BenchCommand extends LumenCommand {
 
     private Report measureOnOwnCluster(List<Bench.Options> drivers) throws IOException {
         postgres.reserveCores();
- Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
+        Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
         ClusterConfig config = options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout);
         try (TemporaryCluster temporary = new TemporaryCluster(config.withAllowFaults(true), dir)) {
             start(temporary.cluster(), err());

@@ -37,7 +37,8 @@ record CoreSplit(List<Integer> servers, List<Integer> rest) {
     static CoreSplit of(String list) {
         List<Integer> cores = Arrays.stream(list.split(","))
                 .map(range -> range.split("-", 2))
-                .flatMapToInt(ends -> IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+                .flatMapToInt(ends ->
+                        IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
                 .boxed()
                 .toList();
         return new CoreSplit(cores.subList(cores.size() / 2, cores.size()), cores.subList(0, cores.size() / 2));
@@ -61,11 +62,17 @@ record CoreSplit(List<Integer> servers, List<Integer> rest) {
         String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
         try {
             Process taskset = new ProcessBuilder(
-                            "taskset", "--all-tasks", "--pid", "--cpu-list", list, Long.toString(ProcessHandle.current().pid()))
+                            "taskset",
+                            "--all-tasks",
+                            "--pid",
+                            "--cpu-list",
+                            list,
+                            Long.toString(ProcessHandle.current().pid()))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
-            CommandException.require(taskset.onExit().join().exitValue() == 0, "taskset could not move the benchmark to cores " + list);
+            CommandException.require(
+                    taskset.onExit().join().exitValue() == 0, "taskset could not move the benchmark to cores " + list);
         } catch (IOException e) {
             throw new CommandException("--postgres needs taskset, from util-linux: " + e.getMessage());
         }

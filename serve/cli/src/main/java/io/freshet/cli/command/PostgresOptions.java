@@ -1,6 +1,5 @@
 package io.freshet.cli.command;
 
-import org.jspecify.annotations.Nullable;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Source;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that put PostgreSQL clusters behind the benchmark's sources. */
@@ -38,7 +38,7 @@ final class PostgresOptions implements AutoCloseable {
     private boolean hold;
 
     private final List<PostgresCluster> started = new ArrayList<>();
- private @Nullable CoreSplit cores;
+    private @Nullable CoreSplit cores;
 
     boolean isUsed() {
         require(!hold || own || !given.isEmpty(), "--hold needs --postgres or --postgres-at");

@@ -1,10 +1,10 @@
 package io.freshet.cli.node;
 
-import io.freshet.postgres.PostgresSources;
 import io.freshet.connect.capture.CaptureNode;
 import io.freshet.controller.ControllerNode;
 import io.freshet.gateway.GatewayNode;
 import io.freshet.postgres.PostgresConnector;
+import io.freshet.postgres.PostgresSources;
 import io.freshet.postgres.probe.PostgresProbes;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;

@@ -1,8 +1,6 @@
 package io.freshet.gateway.cluster;
 
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.connect.api.SourceAdmin;
-import java.util.function.Function;
 import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
@@ -28,6 +26,7 @@ import io.freshet.plan.Premise;
 import io.freshet.plan.Property;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceWriter;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,7 @@ public final class Cluster {
     private final Meters meters;
     private final Throttle throttle;
     private final TransactionIds transactionIds;
- private final Function<ClusterConfig, SourceAdmin> admins;
+    private final Function<ClusterConfig, SourceAdmin> admins;
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
@@ -85,8 +85,8 @@ public final class Cluster {
             Meters meters,
             Throttle throttle,
             TransactionIds transactionIds,
- Function<ClusterConfig, SourceAdmin> admins) {
- this.admins = admins;
+            Function<ClusterConfig, SourceAdmin> admins) {
+        this.admins = admins;
         this.transactionIds = transactionIds;
         this.env = env;
         this.startedAt = env.nanoTime();
@@ -112,11 +112,11 @@ public final class Cluster {
     }
 
     /** Its methods block, so they are for other threads. */
- public SourceAdmin sourceAdmin() {
- return admins.apply(env.config());
- }
+    public SourceAdmin sourceAdmin() {
+        return admins.apply(env.config());
+    }
 
- public FailingRows failingRows() {
+    public FailingRows failingRows() {
         return failingRows;
     }
 

@@ -1,6 +1,8 @@
 package io.freshet.gateway.session;
 
 import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.api.UsedNames;
+import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -17,9 +19,6 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.access.Revocation;
 import io.freshet.plan.access.RoleChange;
-import io.freshet.connect.api.SourceAdmin;
-import io.freshet.connect.api.UsedNames;
-import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.ArrayList;

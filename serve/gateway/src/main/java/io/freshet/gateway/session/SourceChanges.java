@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.connect.api.SourceAdmin;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -9,7 +10,6 @@ import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
-import io.freshet.connect.api.SourceAdmin;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.List;

@@ -13,7 +13,6 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Plan;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.connect.api.SourceAdmin;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.time.ZoneOffset;

@@ -1,6 +1,5 @@
 package io.freshet.e2e.simulation;
 
-import io.freshet.postgres.PostgresSources;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
@@ -10,6 +9,7 @@ import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.plan.Catalog;
+import io.freshet.postgres.PostgresSources;
 import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class SqlGateways {
                 Meters.in(env.metrics()),
                 throttle,
                 new TransactionIds(env, gateway.controller()),
- PostgresSources::new);
+                PostgresSources::new);
         servers.put(
                 env.self().name(),
                 new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));
