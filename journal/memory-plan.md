@@ -71,3 +71,34 @@ It was one bag of rows. Each change read the disk on the mirror's loop, and each
 | **Each index's signed changes in memory, merged off the loop into a map ordered by the key's hash** | A change never waits for the disk, and a key's rows are one stretch. Scans need a second copy with no key. |
 
 With 4 MB for storage, a gateway that was cut off for 20 s was current 3.4 s after the cut healed (one run, a twentieth of Lumen). It once took 15 s at `34f28c6`.
+
+## Marking without a break
+
+Concurrent marking took 0.7 cores in a profile of all nodes: workers 0.27, stores 0.23, gateways 0.08, and sources and replicas 0.06 each. G1 starts a cycle when the old generation has 45% of the
+heap's *present* size. A heap that is kept near its contents is always over that.
+
+| option | why, or why not |
+| --- | --- |
+| A higher threshold | The young generation's part of a heap differs tenfold between nodes, so some would still never rest and others never mark. |
+| G1's adaptive threshold | It leaves a fill's garbage until the heap is nearly full. |
+| **The node starts a cycle when its old generation has grown by 15%, or after thirty times as long as the last took** | `MarkingPace`. A node marked 1 to 5 times in 30 s, and the marking threads of workers, stores and gateways took 0.25 cores, from 0.73 (one run each). |
+
+A cycle that is asked for calls off the mixed collections of the last, so the pace waits for those. It also costs one more pause, of about a quarter of the usual.
+
+Outside workers, survivors are now promoted at once, since they are history or data. That was not measured apart. Cards of 128 bytes did not shorten a gateway's pauses: 25 ms against 19 for its twin.
+
+## Why the default still takes more than 20 GiB
+
+MiB of one node under full load, about a minute after the fill:
+
+| node | how many | after a collection | heap | resident |
+| --- | --- | --- | --- | --- |
+| `shipments` voter or replica | 5 | 590 to 670 | 800 to 890 | 920 to 1,000 |
+| `orders` | 5 | 340 to 430 | 460 to 600 | 590 to 700 |
+| `carriers` | 5 | 50 to 70 | 100 to 140 | 200 to 260 |
+| store | 6 | 170 to 270 | 320 to 900 | 430 to 520 |
+| gateway | 2 | 360 to 380 | 880 to 1,090 | 970 to 1,000 |
+| controller, capture | 6 | | | 120 to 160 |
+
+That is 15 GiB before any worker, and the stores' history grows by 2 more. A JVM takes about 115 MiB beside its heap, which is 3.8 GiB for 34. What is left to take is not slack:
+it is four of the five copies of each table, and history older than 15 s. Both would have to go to disk while memory is free. The 20 GB plan above does that.

@@ -51,3 +51,25 @@ One run each at full size, of a build between `b6cac0e8` and `30dc6b4b`:
 
 In all three final runs, syncs stalled for 0.3 to 4.3 s, from about 43 s after the load began. There was no election. The release had no such stall in its measured time.
 Our guess is the workers' checkpoints. They are not synced, so the kernel writes them all out 30 s later, and the state that they report is twice the release's.
+
+## A second look
+
+**Ticks were off half the time.** A pause of the collector looked like clients that a tick had slowed. In `TicksTest`, with answers held for 40 ms three times a second, they were on for 45 to 49% of the time.
+Ticks that have proved themselves now outlast one low window, and are on for 96%.
+
+**Their lengths hardly matter.** In one run of full Lumen on a quiet machine, before that change, these took turns every 5 s. Medians of three turns, in cores:
+
+| | gateways' commit loops | sources' loops | stores' loops | commit p99 | read p99 |
+| --- | --- | --- | --- | --- | --- |
+| the defaults: commits 3 ms, sources 4, reads 8, stores 1 | 1.42 | 1.02 | 0.99 | 27 ms | 16 ms |
+| reads 12, stores 4, and a spare follower that is woken after 8 ms in place of 3 | 1.33 | 0.97 | 0.89 | 25 | 18 |
+| commits 4, on loops that fill to 90% | 1.34 | 1.07 | 0.99 | 23 | 15 |
+| commits 1.5, sources 6 | 1.42 | 1.07 | 0.98 | 22 | 16 |
+
+Turns that changed only the workers moved these columns by as much, so nothing was changed. Of a commit loop's time, 55% is the kernel's, and of delivery 70%.
+
+**Where the 48 ms went at the highest rate.** Each gateway used two of its six commit loops. They ran 58% of the time and waited for a core 35%, and a loop was added only at 70% of *CPU* time.
+Loops now count all the time in which they have work. Offered 120,000 commits a second, the cluster then took 91,000, from 72,000. That is one run each, on different hosts, and includes [cheaper slices](small-steps-on-many-slices.md).
+
+**Flat delivery is not worth building.** Outside the kernel, delivery took 0.3 cores on a calm machine, and half of that is encoding. We tried the cheap half of the idea: touching the objects of 16 feeds together, so
+that their cache misses overlap. With it one gateway took 0.597 cores, and its twin without it 0.607. It was not kept.

@@ -4,6 +4,8 @@ import io.freshet.controller.load.Capacity;
 import io.freshet.core.Check;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import java.util.List;
 import java.util.Map;
 
@@ -25,6 +27,9 @@ final class Sizing {
     /** Only a steady load gets more. With more, small steps lose more than big ones gain. */
     private static final int MOST_SLICES_FOR_ROWS = 16;
 
+    /** The same where so many big groups share the cores that their slices together keep all busy. */
+    private static final int MOST_SLICES_IN_A_CROWD = 8;
+
     /** A slice for each so much of its usual load lets a run take a burst of eight times that. */
     private static final double SLICE_CORES = 0.125;
 
@@ -36,6 +41,7 @@ final class Sizing {
     private final long setSlices;
     private final int mostRanges;
     private final int workerCores;
+    private final long mostSlicesForRows;
     private final Map<Long, Demand> demands;
 
     /** Sizes these groups, by id, for workers of so many cores, of which one run can have {@code mostRanges}. */
@@ -46,6 +52,9 @@ final class Sizing {
         this.mostRanges = Math.max(mostRanges, 1);
         this.workerCores = workerCores;
         this.demands = demands;
+        long bigGroups = demands.values().stream().filter(demand -> demand.rows() > MOST_SLICES_IN_A_CROWD * SLICE_ROWS).count();
+        long machines = config.nodes().stream().filter(node -> node.role() == Role.WORKER).map(NodeSpec::machine).distinct().count();
+        this.mostSlicesForRows = bigGroups * MOST_SLICES_IN_A_CROWD >= machines * workerCores ? MOST_SLICES_IN_A_CROWD : MOST_SLICES_FOR_ROWS;
     }
 
     int mostRanges() {
@@ -71,7 +80,7 @@ final class Sizing {
                 .reduce(Capacity::least)
                 .orElseThrow();
         Demand demand = demand(group).times(1.0 / seats.size());
-        long forRows = Math.min(Math.ceilDiv(demand.rows(), SLICE_ROWS), MOST_SLICES_FOR_ROWS);
+        long forRows = Math.min(Math.ceilDiv(demand.rows(), SLICE_ROWS), mostSlicesForRows);
         long wanted = Math.max(forRows, (long) (demand.cores() / SLICE_CORES));
         return Math.clamp(Math.min(wanted, each.rangeBytes() / SLICE_BYTES), 1, each.cores());
     }

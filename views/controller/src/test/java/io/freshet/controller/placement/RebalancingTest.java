@@ -187,7 +187,7 @@ class RebalancingTest {
         addMachines(1, 200, 1);
         createSixGroups();
         assertThat(atWork()).hasSize(NodeSpec.WORKERS_AT_WORK);
-        assertThat(cluster.holders()).map(Run::slices).containsExactlyInAnyOrder(16, 16, 2, 16, 16, 16);
+        assertThat(cluster.holders()).map(Run::slices).containsExactlyInAnyOrder(8, 8, 2, 8, 8, 8);
 
         cluster.alive.remove(atWork().getFirst());
         cluster.run(10 * TICKS_A_SECOND);
