@@ -44,3 +44,4 @@ without compilers, collectors and spare threads.
 | 8 ms | 2.94, 44 ms | 2.47, 42 ms |
 
 Fewer threads save little and are staler. Fewer slices save 0.7 cores, and the fill took no longer. So **big groups get 8 slices where together they have one for each core**, and 16 otherwise.
+Four transactions of a million rows took 2.9, 2.4, 2.4 and 2.3 s to show with 8, and 3.1, 2.7, 2.2 and 2.2 with 16 (one run each).

@@ -52,9 +52,17 @@ final class Sizing {
         this.mostRanges = Math.max(mostRanges, 1);
         this.workerCores = workerCores;
         this.demands = demands;
-        long bigGroups = demands.values().stream().filter(demand -> demand.rows() > MOST_SLICES_IN_A_CROWD * SLICE_ROWS).count();
-        long machines = config.nodes().stream().filter(node -> node.role() == Role.WORKER).map(NodeSpec::machine).distinct().count();
-        this.mostSlicesForRows = bigGroups * MOST_SLICES_IN_A_CROWD >= machines * workerCores ? MOST_SLICES_IN_A_CROWD : MOST_SLICES_FOR_ROWS;
+        long bigGroups = demands.values().stream()
+                .filter(demand -> demand.rows() > MOST_SLICES_IN_A_CROWD * SLICE_ROWS)
+                .count();
+        long machines = config.nodes().stream()
+                .filter(node -> node.role() == Role.WORKER)
+                .map(NodeSpec::machine)
+                .distinct()
+                .count();
+        this.mostSlicesForRows = bigGroups * MOST_SLICES_IN_A_CROWD >= machines * workerCores
+                ? MOST_SLICES_IN_A_CROWD
+                : MOST_SLICES_FOR_ROWS;
     }
 
     int mostRanges() {
