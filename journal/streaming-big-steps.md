@@ -70,3 +70,5 @@ that pass takes 0.6 to 1.8 s.
 - **A stored record lost a field.** A staged step's mark no longer needed the number of pieces, and the codec was thought to skip any field that a reader doesn't know. It skips only nullable ones, so a
   checkpoint that the last release took in the middle of a step could not be read. A test of an upgrade under load found that before any release.
 - **The shard still applies pieces on one thread.** Hash slices there would need a new checkpoint format. It mostly keeps up with the workers, so that was left. It will matter once computing takes under a second.
+
+[The next entry](free-passes.md) goes on from here.
