@@ -45,12 +45,6 @@ public final class ChangeStream implements AutoCloseable {
     /** A reader that has caught up lets messages gather, or it and the server would pay for a wake-up with each. */
     private static final Duration GATHERING = Duration.ofMillis(3);
 
-    /**
-     * The server sends each row by itself, and a packet for each takes it four times as long as decoding. Its kernel gathers them only
-     * while their acknowledgements are late. No commit comes before the end of a part, which this brings sooner.
-     */
-    private static final Duration GATHERING_A_PART = Duration.ofMillis(30);
-
     private static final int MOST_SMALL_BYTES = 256;
     private static final int STATUS_BYTES = 34;
 
@@ -173,9 +167,7 @@ public final class ChangeStream implements AutoCloseable {
             Frame frame = new Frame(bytes);
             reassembly.accept(frame);
             sendStatus(frame.wantsReply());
-            if (caughtUp && reassembly.isInPart()) {
-                Thread.sleep(GATHERING_A_PART);
-            } else if (caughtUp) {
+            if (caughtUp) {
                 outbox.linger(GATHERING);
             }
         }
