@@ -42,7 +42,7 @@ public final class GatewayNode implements Node {
     /** A commit waits for one on its way to the source, and for one on its way back. A read waits only once. */
     private static final Duration COMMIT_TICK = Duration.ofMillis(3);
 
-    private static final Duration READ_TICK = Duration.ofMillis(8);
+    private static final Duration READ_TICK = Duration.ofMillis(6);
 
     private final Mirror mirror;
     private final ControllerClient controller;

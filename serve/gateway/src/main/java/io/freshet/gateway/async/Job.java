@@ -71,7 +71,13 @@ public final class Job {
     /** Brings another thread's result to the loop. If the job is cancelled, so is the other future. */
     public <T> CompletableFuture<T> await(CompletableFuture<T> foreign) {
         CompletableFuture<T> wait = newWait();
-        Futures.onDone(foreign, () -> env.execute(() -> Futures.forward(foreign, wait)));
+        Futures.onDone(
+                foreign,
+                () -> env.execute(() -> {
+                    // The wait was no part of its turn. A needless pause would also end the loop's tick.
+                    turnStart = env.nanoTime();
+                    Futures.forward(foreign, wait);
+                }));
         Futures.onDone(wait, () -> foreign.cancel(false));
         return wait;
     }
@@ -114,6 +120,13 @@ public final class Job {
             wait.complete(Done.DONE);
         });
         Futures.onDone(wait, timer::cancel);
+        return wait;
+    }
+
+    /** Completes once the requests that arrived with this one have been read, so that all take their next step together. */
+    public CompletableFuture<Done> withOthers() {
+        CompletableFuture<Done> wait = newWait();
+        env.execute(() -> wait.complete(Done.DONE));
         return wait;
     }
 

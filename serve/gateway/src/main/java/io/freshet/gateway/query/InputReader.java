@@ -344,6 +344,8 @@ final class InputReader {
 
     private CompletableFuture<ViewRows> readView(Input.View input, Expr values, Snapshot.@Nullable Pinned at) {
         return job.evaluate(() -> Conditions.narrowed(Constants.fixViewFilter(input.filter(), bindings), values))
+                // Reads that reach the mirror together share one confirmation.
+                .thenCompose(filter -> job.withOthers().thenApply(_ -> filter))
                 .thenCompose(filter -> cluster.stoppedReads()
                         .watch(
                                 input.view(),

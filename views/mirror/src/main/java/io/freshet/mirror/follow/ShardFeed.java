@@ -91,7 +91,8 @@ public final class ShardFeed {
             forget(ref.id());
         } else if (request.needsConfirmation()) {
             toConfirm.add(view);
-            askForConfirmation();
+            // Later, so that it serves the requests that are queued behind this one too.
+            env.execute(this::askForConfirmation);
         } else {
             view.answerWaiting();
         }
