@@ -101,12 +101,15 @@ final class Joins {
         if (risky.isEmpty() && parts.others.isEmpty()) {
             return equijoin(kind, left, candidates, parts.keys);
         }
-        if (!kind.keepsRight() && risky.isEmpty() && parts.others.size() == 1) {
-            Node passing = Witnesses.byThreshold(graph, kind, left, candidates, parts.keys, parts.others.getFirst());
+        Witnesses witnesses = (!kind.keepsRight() && risky.isEmpty() && parts.others.size() == 1)
+                ? Witnesses.of(graph, left, candidates, parts.keys, parts.others.getFirst())
+                : null;
+        if (witnesses != null) {
+            Node passing = witnesses.join(kind, this);
             if (passing != null) {
                 return passing;
             }
-            candidates = Witnesses.of(graph, candidates, left.width(), parts.keys, parts.others.getFirst());
+            candidates = witnesses.rows();
         }
         Node pairs = pairs(left, candidates, parts, risky);
         if (kind == JoinKind.INNER) {
