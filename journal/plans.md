@@ -19,7 +19,7 @@ may fail freely, since it is raised above all the joins in any order.
 Counting only the joins' rows moved one Lumen view off a shared index, for 5% more state. The cost now includes the tables' own rows, and an order has to
 seem a quarter cheaper in all.
 
-Left: orders are left-deep, filters are guessed at a tenth or a half, and a run whose tables were empty keeps the written order until it is built again.
+Left: a `WHERE` outside a `LATERAL` of another kind doesn't narrow what that computes. One-off queries have no sizes, and join as written. Orders are left-deep, filters are guessed at a tenth or a half, and a run whose tables were empty keeps the written order until it is built again.
 
 ## As of
 
@@ -41,6 +41,12 @@ eighth step: that condition is true of a NULL point, which a band drops. It now 
 | `(array_agg(...))[1]` | every row, to write the array, which failed past 16 MB | a list that stops at its first item |
 
 `first_value` without `DISTINCT` changes every row of its partition, so it has nothing to gain.
+
+`EXISTS` of a different value, as in TPC-H's q21, kept two top-1s of the whole table and joined their pairs. It now compares with each key's `min` and `max`.
+
+On a cluster with one worker, 500 appends in their own commits cost 0.35 to 0.45 CPU s in each of the three forms, and 0.22 and 0.48 with `DISTINCT ON`: all of it is
+the steps' own cost. There the million rows of the as-of took 8.4 CPU s, of the range 7.5 and of the inequalities 3.4, in a second run on a busy machine. The first as-of,
+on a cold worker, took 30.
 
 ## A top 10 with a parent's column
 

@@ -29,7 +29,11 @@ final class Joins {
     private final Graph graph;
     private final Filters filters;
 
-    Joins(Graph graph, Filters filters) {
+    /** Whether the inputs change after they have been read. If not, hashing serves better than keeping rows in order. */
+    final boolean changes;
+
+    Joins(Graph graph, Filters filters, boolean changes) {
+        this.changes = changes;
         this.graph = graph;
         this.filters = filters;
     }

@@ -43,13 +43,17 @@ public final class Lowering {
 
     /** Lowers plans that are among these views', which may have been bound to different revisions of a table. */
     public Lowering(Graph graph, Collection<ViewDef> group) {
+        this(graph, group, true);
+    }
+
+    private Lowering(Graph graph, Collection<ViewDef> group, boolean changes) {
         group.stream()
                 .flatMap(view -> view.plan().find(Plan.TableScan.class).stream())
                 .map(Plan.TableScan::table)
                 .forEach(table -> newest.merge(table.id(), table, (a, b) -> a.revision() >= b.revision() ? a : b));
         this.graph = graph;
         this.filters = new Filters(graph);
-        this.joins = new Joins(graph, filters);
+        this.joins = new Joins(graph, filters, changes);
         this.aggregates = new Aggregates(graph);
     }
 
@@ -67,7 +71,7 @@ public final class Lowering {
      * Lowers a plan on its own, and refuses one whose longest chain of operators is past the limit.
      */
     public static Node alone(Graph graph, Plan plan) {
-        Node root = new Lowering(graph, List.of()).lower(plan);
+        Node root = new Lowering(graph, List.of(), false).lower(plan);
         Map<Node, Integer> lengths = new HashMap<>();
         for (Node node : Graph.reachable(List.of(root))) {
             int length = 1

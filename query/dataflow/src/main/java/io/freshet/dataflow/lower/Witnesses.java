@@ -63,7 +63,7 @@ record Witnesses(
             return null;
         }
         if (operator.isInequality()) {
-            return byThreshold(kind);
+            return joins.changes ? byThreshold(kind) : null;
         }
         return (operator == Comparison.NOT_EQUAL && ofRight.type().kind().isPlainWord())
                 ? byBothEnds(kind, joins)

@@ -76,8 +76,8 @@ class DemoTest {
             assertThat(page.locator(".panel:has-text('Orders') .bar")).hasCount(4);
             assertThat(page.locator("#hot-keys")).containsText("carrier_id");
             assertThat(page.locator(".source:has-text('billing')")).containsText("streaming");
-            page.click("#views th:has-text('State') button");
-            assertThat(page.locator("#views .line").first()).containsText(Pattern.compile("%[\\d.]+ [kM]B"));
+            page.click("#views th:has-text('Size') button");
+            assertThat(page.locator("#views .line").first()).containsText(Pattern.compile("%[\\d,.]+ [kM]B"));
 
             page.click("button:has-text('Cut off carriers')");
             assertThat(page.locator("#detail-facts .notice")).containsText("It waits for source carriers");
