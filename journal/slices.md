@@ -97,4 +97,4 @@ The old design in the simulator, with ten times Lumen on 10 / 100 / 1,000 machin
 | Leaner operators | The profile is flat: aggregates 26%, indexes 17 to 24%, exchange 14%, joins 7 to 14%, and no method over 5%. |
 | Dropping the buffers that a fill has grown | Kept, but only 50 of the 315 MB that 64 slices hold beside their state |
 
-Not built: a standby that starts from a copy of its holder's checkpoint. It would halve the slices' part of a first fill, which is the only way to 10 s that we can see.
+Later, [two workers of a machine](workers-at-work.md) were given the work in place of six, and standbys [started from a copy](copied-standbys.md).

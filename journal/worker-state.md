@@ -58,6 +58,6 @@ What is left is flat. With 8 MB a range, the system call for a block is two fift
 
 ## Not built
 
-- A copy of a checkpoint on another worker. A group whose workers never come back is filled again, and so is a run that moves or splits. On paper new files are a few megabytes a second, but the
+- A copy of each checkpoint on another worker. A group whose workers never come back is filled again, and so is a run that splits. On paper new files are a few megabytes a second, but the
   pages from the heap are hundreds for each checkpoint. They would have to be written as files first.
 - Less room for a standby than for a holder. Both read the same blocks, so it would move cost and save none.
