@@ -38,8 +38,9 @@ public final class Borrower implements Link.Listener<Loan> {
     private boolean isWriting;
     private boolean isOver;
 
-    // Only the one write that is under way uses these.
+    // Other threads use these, under its lock. The loop may have ended before the last write does.
     private @Nullable ScratchFile file;
+    private boolean isDiscarded;
     private int missingFiles;
 
     /**
@@ -68,9 +69,7 @@ public final class Borrower implements Link.Listener<Loan> {
     public void close() {
         if (!isOver) {
             end();
-            if (!isWriting) {
-                env.offload(this::discard, () -> {});
-            }
+            env.offload(this::discard, () -> {});
         }
     }
 
@@ -132,8 +131,9 @@ public final class Borrower implements Link.Listener<Loan> {
         env.<@Nullable String>offload(() -> write(own, pieces), problem -> {
             isWriting = false;
             if (isOver) {
-                env.offload(this::discard, () -> {});
-            } else if (problem != null) {
+                return;
+            }
+            if (problem != null) {
                 fail(problem);
             } else if (missingFiles == 0) {
                 end();
@@ -145,7 +145,10 @@ public final class Borrower implements Link.Listener<Loan> {
     }
 
     /** Gives what went wrong, if anything. */
-    private @Nullable String write(Manifest own, List<Loan.Piece> pieces) {
+    private synchronized @Nullable String write(Manifest own, List<Loan.Piece> pieces) {
+        if (isDiscarded) {
+            return null;
+        }
         try {
             for (Loan.Piece piece : pieces) {
                 ScratchFile open = file == null ? env.disk().newFile() : file;
@@ -167,7 +170,8 @@ public final class Borrower implements Link.Listener<Loan> {
         }
     }
 
-    private void discard() {
+    private synchronized void discard() {
+        isDiscarded = true;
         if (file != null) {
             file.close();
         }
