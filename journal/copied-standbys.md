@@ -28,7 +28,7 @@ Full Lumen on 32 cores, one run each.
 
 | | filled | copied |
 | --- | --- | --- |
-| All views and standbys, from the first `CREATE` | 20.2 s | 17.6 s, with other gains in the dataflow |
+| All views and standbys, from the first `CREATE` | 20.2 s | 17.6 s, with other gains in the dataflow; 16.2 and 18.0 at `37ac3e8e` |
 | The six replacements for a killed worker are ready, at full load, in a cold process | not timed with two at work | 6.9 s |
 | The worst freshness meanwhile | | 207 ms |
 

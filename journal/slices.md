@@ -61,6 +61,9 @@ at 200 s. Its virtual cores had waited 540 s for the host's, where other runs wa
 | the same as threads, with at most 8 slices | 57 | 177 and 181 | 3.1 |
 | `7f5252fe`, with the log pushed to workers: as processes | 57 and 61 | 365 and 379 | 6.3 |
 | the same as threads | 52 and 54 | not measured | |
+| `37ac3e8e` as threads | 47 | 221 and 246 | 5.0 |
+
+By the rule of the time, that view's 1.6 million rows got 8 slices, which can't use 16 cores. A cluster's only big group now gets a slice for each 100,000 rows. That has not been timed.
 
 The old design in the simulator, with ten times Lumen on 10 / 100 / 1,000 machines:
 

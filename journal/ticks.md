@@ -50,7 +50,7 @@ One run each at full size, of a build between `b6cac0e8` and `30dc6b4b`:
 ## The disk stalls
 
 In all three final runs, syncs stalled for 0.3 to 4.3 s, from about 43 s after the load began. There was no election. The release had no such stall in its measured time.
-Our guess is the workers' checkpoints. They are not synced, so the kernel writes them all out 30 s later, and the state that they report is twice the release's.
+It was [the workers' checkpoints](checkpoint-traffic.md), which the kernel wrote out gigabytes at a time.
 
 ## A second look
 

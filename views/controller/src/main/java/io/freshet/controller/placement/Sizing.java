@@ -24,6 +24,9 @@ final class Sizing {
     /** A slice takes about a second to fill so many rows, or for a step that changes them all. */
     private static final long SLICE_ROWS = 200_000;
 
+    /** Where only one group has more, nothing else could use the cores in its big steps. */
+    private static final long LONE_SLICE_ROWS = 100_000;
+
     /** Only a steady load gets more. With more, small steps lose more than big ones gain. */
     private static final int MOST_SLICES_FOR_ROWS = 16;
 
@@ -41,6 +44,7 @@ final class Sizing {
     private final long setSlices;
     private final int mostRanges;
     private final int workerCores;
+    private final long sliceRows;
     private final long mostSlicesForRows;
     private final Map<Long, Demand> demands;
 
@@ -60,6 +64,10 @@ final class Sizing {
                 .map(NodeSpec::machine)
                 .distinct()
                 .count();
+        long slicedGroups = demands.values().stream()
+                .filter(demand -> demand.rows() > SLICE_ROWS)
+                .count();
+        this.sliceRows = slicedGroups == 1 ? LONE_SLICE_ROWS : SLICE_ROWS;
         this.mostSlicesForRows = bigGroups * MOST_SLICES_IN_A_CROWD >= machines * workerCores
                 ? MOST_SLICES_IN_A_CROWD
                 : MOST_SLICES_FOR_ROWS;
@@ -88,7 +96,7 @@ final class Sizing {
                 .reduce(Capacity::least)
                 .orElseThrow();
         Demand demand = demand(group).times(1.0 / seats.size());
-        long forRows = Math.min(Math.ceilDiv(demand.rows(), SLICE_ROWS), mostSlicesForRows);
+        long forRows = Math.min(Math.ceilDiv(demand.rows(), sliceRows), mostSlicesForRows);
         long wanted = Math.max(forRows, (long) (demand.cores() / SLICE_CORES));
         return Math.clamp(Math.min(wanted, each.rangeBytes() / SLICE_BYTES), 1, each.cores());
     }

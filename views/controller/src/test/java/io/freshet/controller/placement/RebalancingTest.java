@@ -196,6 +196,16 @@ class RebalancingTest {
     }
 
     @Test
+    void aLoneGroupGetsSlicesForTheCoresThatNobodyElseNeeds() {
+        cluster.capacity = new Capacity(16, Long.MAX_VALUE);
+        addMachines(1, 2, 1);
+        cluster.tableRows.put(0L, 1_600_000L);
+        cluster.createView(10, 0);
+        cluster.run(2 * TICKS_A_SECOND);
+        assertThat(cluster.placement.runs()).map(Run::slices).containsExactly(16, 16);
+    }
+
+    @Test
     void aGrowingLoadGetsMoreSlicesThenAGroupForEachShapeAndOnlyThenMoreRanges() {
         cluster.capacity = new Capacity(8, Long.MAX_VALUE);
         addMachines(12, 1, 1);
