@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.freshet.connect.api.Standing;
@@ -152,6 +153,7 @@ public final class ChangeStream implements AutoCloseable {
     private void read(Lookahead ahead, Reassembly reassembly) throws SQLException, InterruptedException {
         CopyFrames frames = new CopyFrames(session, copy);
         PGStream wire = session.wire();
+ PartPace pace = new PartPace();
         while (true) {
             if (ahead.isGathering() && !frames.isReady()) {
                 ahead.lookUp();
@@ -167,8 +169,14 @@ public final class ChangeStream implements AutoCloseable {
             Frame frame = new Frame(bytes);
             reassembly.accept(frame);
             sendStatus(frame.wantsReply());
-            if (caughtUp) {
-                outbox.linger(GATHERING);
+            if (reassembly.isInPart() && !frame.isKeepalive()) {
+                // No commit comes before the end of the part, which this brings sooner.
+                TimeUnit.MICROSECONDS.sleep(pace.onMessage(frame.sentMicros(), TimeUnit.NANOSECONDS.toMicros(System.nanoTime())));
+            } else {
+                pace.onOther();
+                if (caughtUp) {
+                    outbox.linger(GATHERING);
+                }
             }
         }
     }

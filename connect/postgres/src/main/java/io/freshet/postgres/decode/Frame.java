@@ -126,4 +126,9 @@ record Frame(byte[] bytes) {
     record Begun(long commitStart, long micros, int xid) {
         static final Begun NONE = new Begun(0, 0, 0);
     }
+
+    /** When the server sent it, by its own clock. It is not a keepalive. */
+    long sentMicros() {
+        return ByteBuffer.wrap(bytes).getLong(HEADER_BYTES - Long.BYTES);
+    }
 }
