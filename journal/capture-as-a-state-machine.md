@@ -51,6 +51,11 @@ Two it missed, and real servers showed:
 - Retired views went on stepping over a table that was set aside, whose new rows no logged change accounts for. No answer was wrong, but their groups were rebuilt again and again. They are now frozen too.
 - A change of partitions no longer changed its table's definition, so it was not among the DDL that a later run of the server must prove. A failover that erased an `ATTACH` went unnoticed. The model erases nothing that has been shown.
 
+## The choice of a server
+
+`FailoverModelTest` runs `Survey` and `History` against four model servers whose records never repeat, with rival promotions, silences and lost slots. No choice may hide a lost commit, no stop may be needless, and healthy servers must be chosen.
+3,000 seeds passed at once. With the promotions' digests left out it fails, as it should. It is a test of those two classes alone: the proofs from log files, and `Evidence`, still run only against real servers.
+
 ## Left over
 
 - `PostgresSourceDef` still has PostgreSQL's servers and publication, and `Upstream` its oids. The gateway is given a `SourceAdmin`, and no longer depends on the connector.

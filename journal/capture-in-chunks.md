@@ -85,7 +85,9 @@ Single runs. The first five rows are from a busy machine, at `3f2d09a2` or just 
 | `frequent-ddl-on-one-table-stalls-every-view` | The other view was 0.1 s behind at worst, and 1.3 s with `TRUNCATE`. |
 | `dropping-a-partition-blocks-reads`, on 32 quiet cores at `847c2e13` | The view showed the drop after 0.6 s. At a load of 100 the scan took over a second, so the view was filled again in 4 to 6 s, and answered meanwhile. |
 
-## The speed of a first copy: missed
+## The speed of a first copy, at first
+
+[A later entry](first-copy.md) has what came of this.
 
 The target for 20 million rows was 8 s and 100 CPU seconds. `first-copy-is-slow` took **60 s and 377 CPU seconds** at `847c2e13`, with 5.8 GB of disk, in one run on 32 cores. Four plain `COPY` sessions took 4.9 s.
 Release 0.3.0 had taken 56 s and 319 on another machine, with another table of that size. So no gain has been shown.

@@ -36,11 +36,22 @@ So no loop may handle rows by itself, and whatever can be done once must be done
 | LZ4 blocks; threads unpack, and then each picks its places from all blocks; pages grow fourfold to a planned size | 43 | 192 | busy |
 | The leader sorts rows by stretch, so a thread unpacks its own; no counters in neighbouring objects; pages grow in one step | 30 | 149 | busy |
 | Lines are parsed beside the session; big spills on four threads | 18.5, 10.7, 11.3 | 168, 116, 121 | quiet |
+| Six compiler threads instead of three | 19.1, 12.9, 12.4 | 168, 119, 123 | quiet, on a busy host |
 
-The first of those three runs was on memory that the virtual machine had never touched, as were both runs on the busy one. A page fault then costs about 5 s a gigabyte, against 0.05, and most fall inside
+The first of each three runs was on memory that the virtual machine had never touched, as were both runs on the busy one. A page fault then costs about 5 s a gigabyte, against 0.05, and most fall inside
 the collector's pauses. That was 60 CPU seconds of the kernel's in each.
 
 Wrong guesses:
 
 - That spilling was the cost. With the memory of that run only the last tenth of the table spills. It was one thread's cache misses, and pages that copied each row seven times as they grew.
 - That a parallel insertion would take 200 ns. The first took 900: each thread read blocks that another core had unpacked, and the threads' counters shared cache lines.
+- That the slow first seconds were the compilers' queue. Parsing took 26 CPU seconds with more compilers, against 32, and the whole gained nothing that could be told from the host's noise.
+
+## What is left
+
+**The targets are missed.** Of 11 s, 1 goes before the first chunk and 4 on the first fifth of the rows, while code is compiled and the pages are made. The rest comes at 3 million rows a second, where the four sessions could give 4.
+Insertion takes about 50 CPU seconds, half of them misses of the cache, and parsing and compressing 30. Sharing a table between voter and replica would save most.
+
+With 24 GB for the cluster instead of 100, the table spills several times: 23 s, 275 CPU seconds and 13 GB of disk, in one run. About 140 of those seconds went on RocksDB's files, their compaction, lookups in them, and checkpoints.
+
+A part with no key still starts again after an election. It could go on if the stream had not touched it, but such tables are mostly logs that are always written. Telling their new rows by `xmin` fails for savepoints.

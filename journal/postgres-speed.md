@@ -62,4 +62,24 @@ So the one disk that all six servers and Freshet sync to limits the commits, and
 That doesn't explain the reads, or why delivery, which touches no disk, takes 50 ms at the median while cores are idle and no thread of Freshet's is much more than half busy. One guess is untested. This kernel groups processes by session
 (`sched_autogroup_enabled`), and each PostgreSQL backend starts its own. A whole node, and the whole driver, then weigh as much as one of several hundred backends that wake together.
 
-Even with that mended, a rest of up to 300 ms between holds leaves little of 400 ms for a view over several sources.
+### The guess was right
+
+One run, with each thread's time on a core and in the run queue from `/proc/PID/task/*/schedstat`. After 13 s the backends' groups were given a niceness of 15.
+
+| cores running + waiting | as it is | light backends |
+| --- | --- | --- |
+| gateways | 1.3 + 13.8 | 2.5 + 4.3 |
+| workers | 4.1 + 23.7 | 4.1 + 4.7 |
+| the driver | 2.9 + 10.1 | 3.0 + 7.0 |
+| the backends | 11.9 + 30.6 | 7.5 + 51.8 |
+| idle | 6 | 8 |
+| commits a second | 40,000 to 43,000 | 25,000 to 30,000 |
+| a second's freshness at p99 | 772 to 1,846 ms | 166 to 205 ms |
+| its reads at p99 | 20 s, and rising | 40 to 100 ms |
+
+Each of the driver's subscriber threads ran for a tenth of the time and waited for the rest. So the benchmark now gives its servers half of the cores, and itself and its cluster the other half. To change the groups' weights needs root, and only moves the waiting.
+
+One run with that, at `36dcdb0e`, had a freshness of 154, 438 and 768 ms, and made all its reads, with a p99 of 89 ms. But its host took up to 9 of the 32 cores away, and the servers made only 20,700 commits a second.
+In three sampled seconds of its warm-up they made 33,600 to 39,900, at a p99 of 206 to 331 ms. **The target has not been shown at the full rate.** The servers need about 14 cores, so it takes machines of their own.
+
+Even so, a rest of up to 300 ms between holds leaves little of 400 ms for a view over several sources.
