@@ -54,3 +54,27 @@ Streaming has a price: other tables now fall behind while the transaction runs, 
 
 The sender makes a system call for each row, and may have to wake the reader for each. Having the reader sleep 3 ms whenever it keeps step with the sender was tried once, on a machine at a load of over 100: the sender took 3.9 s of CPU
 for a million rows, and 3.3 without. That shows no gain, so it was not kept. A quiet machine, where waking costs more, might differ.
+
+## The sender's packets
+
+On the quiet machine the WAL sender was busy throughout, two thirds of it in the kernel. After the commit had arrived, the log and the views took under a second. A reader that only drains its socket, for a million rows:
+
+| The reader pauses when it has caught up | s | the sender's own code, and the kernel |
+| --- | --- | --- |
+| never | 9.7 | 1.9, 7.8 |
+| 3 ms | 7.8 | 1.7, 6.0 |
+| 30 ms | 3.9 | 1.6, 2.2 |
+| 5 ms, with a receive buffer of 32 kB | 4.1 | 1.8, 2.3 |
+
+So the cost is a packet for each row, and the kernel gathers rows once nobody reads for long enough. A small buffer would cap a distant server's rate. Binary values gained nothing.
+Freshet's reader had in fact never paused here, since a verdict is always waiting while it is behind.
+
+The first try paused for 30 ms whenever a read had waited. **It took 41 s instead of 9**: the reader's buffer is also empty for an instant while the server's is full. It was on main for a while, unmeasured.
+`PartPace` goes by the time at which each message was sent. It pauses only at a fresh one, and shortens the pause by any gap that it has caused.
+
+| One run each | the sender's CPU | the commit arrives after | shows after | another table, before the commit |
+| --- | --- | --- | --- | --- |
+| no pause, quiet machine | 20.0 s | 8.3 s | 9.1 | 5.4 |
+| `PartPace`, at a load of 150 | 12.8 | about 2 | 7.8 | 2.3 |
+
+In that run the draft was the limit, with 72% logged at the commit. It may now have 1 MB waiting instead of 256 kB, and old rows in memory are prefetched on the loop instead of looked up by helpers. Neither was timed by itself.

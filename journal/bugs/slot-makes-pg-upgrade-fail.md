@@ -12,3 +12,6 @@ Confirming without logging was rejected: every restart of a busy primary would t
 **Test.** `PostgresSlotsTest`.
 
 **Cost.** A shutdown waits for Freshet's log, as it does for any subscriber.
+
+**Later.** The test failed once on a machine at a load of over 100, and kept no logs. By reading, one cause could be the login that asks whether the server is shutting down: it had one second, was repeated four times a second,
+and a single timeout ended the stream. A refused login now needs no second one, and a server that has announced its shutdown gets five seconds. An election among the capture nodes during a shutdown still leaves the slot unconfirmed.

@@ -21,6 +21,9 @@ public final class Outbox {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int MOST_BYTES = 4 << 20;
 
+    /** Commits wait behind this much of a draft. With less, the round trips between batches would set its pace. */
+    private static final int DRAFT_BYTES = 1 << 20;
+
     /** Where one has {@code committed}, that is where its transaction's commit record begins. */
     public sealed interface Item {}
 
@@ -192,12 +195,12 @@ public final class Outbox {
         return adopted;
     }
 
-    /** Returns whether less than a batch is waiting, after this long at most. */
+    /** Returns whether a draft may add more, after this long at most. */
     synchronized boolean awaitSlack(Duration patience) throws InterruptedException {
-        if (bytes >= BATCH_BYTES) {
-            TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
-        }
-        return bytes < BATCH_BYTES;
+        if (bytes >= DRAFT_BYTES) {
+ TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
+ }
+ return bytes < DRAFT_BYTES;
     }
 
     /** Returns false if decoding still can't go on after this long. */

@@ -19,6 +19,8 @@ import org.postgresql.Driver;
 
 /** Opens sessions, and can break them all from any thread, which ends whatever blocks in them. */
 public final class Sessions implements AutoCloseable {
+    private static final String ADMIN_SHUTDOWN = "57P01";
+
     /** What the first statement depends on. A standby runs no query in a serializable transaction. */
     private static final String AT_LOGIN =
             " -c search_path=pg_catalog,pg_temp -c default_transaction_isolation=read\\ committed";
@@ -105,7 +107,11 @@ public final class Sessions implements AutoCloseable {
         if (closed || failure.getCause() instanceof SocketTimeoutException) {
             return false;
         }
-        try (Session _ = open(server, Duration.ofSeconds(1))) {
+        if (SqlState.CANNOT_CONNECT_NOW.code().equals(failure.getSQLState())) {
+            return true;
+        }
+        // A server that has just said why it ends a session is there, however busy.
+        try (Session _ = open(server, Duration.ofSeconds(ADMIN_SHUTDOWN.equals(failure.getSQLState()) ? 5 : 1))) {
             return false;
         } catch (SQLException e) {
             return SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState());
