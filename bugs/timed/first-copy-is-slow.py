@@ -2,7 +2,7 @@
 
 Steps: follow a table of 20 million rows (ROWS), which takes 1.7 GB in PostgreSQL. Time CREATE SOURCE until the source streams.
 Expected: 8 s, and 100 CPU seconds on the capture nodes. Four plain COPY sessions are timed beside it, as the server's own limit.
-Got: 56 s and 319 CPU seconds, on 12 cores.
+Got: 11 to 13 s and 120 CPU seconds on 32 cores, or 19 s on memory that a virtual machine has never touched.
 """
 
 import os

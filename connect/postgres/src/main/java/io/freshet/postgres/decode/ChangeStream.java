@@ -1,6 +1,5 @@
 package io.freshet.postgres.decode;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.freshet.connect.api.Standing;
@@ -15,6 +14,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
@@ -153,7 +153,7 @@ public final class ChangeStream implements AutoCloseable {
     private void read(Lookahead ahead, Reassembly reassembly) throws SQLException, InterruptedException {
         CopyFrames frames = new CopyFrames(session, copy);
         PGStream wire = session.wire();
- PartPace pace = new PartPace();
+        PartPace pace = new PartPace();
         while (true) {
             if (ahead.isGathering() && !frames.isReady()) {
                 ahead.lookUp();
@@ -171,7 +171,8 @@ public final class ChangeStream implements AutoCloseable {
             sendStatus(frame.wantsReply());
             if (reassembly.isInPart() && !frame.isKeepalive()) {
                 // No commit comes before the end of the part, which this brings sooner.
-                TimeUnit.MICROSECONDS.sleep(pace.onMessage(frame.sentMicros(), TimeUnit.NANOSECONDS.toMicros(System.nanoTime())));
+                TimeUnit.MICROSECONDS.sleep(
+                        pace.onMessage(frame.sentMicros(), TimeUnit.NANOSECONDS.toMicros(System.nanoTime())));
             } else {
                 pace.onOther();
                 if (caughtUp) {

@@ -198,9 +198,9 @@ public final class Outbox {
     /** Returns whether a draft may add more, after this long at most. */
     synchronized boolean awaitSlack(Duration patience) throws InterruptedException {
         if (bytes >= DRAFT_BYTES) {
- TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
- }
- return bytes < DRAFT_BYTES;
+            TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
+        }
+        return bytes < DRAFT_BYTES;
     }
 
     /** Returns false if decoding still can't go on after this long. */
