@@ -7,4 +7,4 @@ an interval before it steps. But a new run counts as ready only with at most fou
 
 **Fix.** Only a run that is ready lets them gather. One that is catching up takes each at once, as in 0.3.0.
 
-**Test.** `CopiedRunsSimulationTest#aNewRunGetsLevelBesideBusyReaders`.
+**Test.** `CopiedRunsSimulationTest#aNewRunGetsLevelBesideBusyReaders`. Without the fix, its groups don't settle in time, which bears the reading out.
