@@ -262,7 +262,7 @@ public final class Catalog {
                         .map(InlinedDef::id))
                 .or(() -> indexes.values().stream()
                         .filter(index -> index.name().equals(name.name())
-                                && views.ofRelation(index.relation()) != null
+                                && hasRelation(index.relation())
                                 && nameOf(index).equals(name))
                         .findFirst()
                         .map(IndexDef::id));
@@ -377,21 +377,30 @@ public final class Catalog {
     }
 
     public List<IndexDef> indexesOf(ViewDef view) {
+        return indexesOn(view.relation()).stream()
+                .filter(index -> index.fits(view))
+                .toList();
+    }
+
+    public List<IndexDef> indexesOf(TableDef table) {
+        return indexesOn(table.id());
+    }
+
+    private List<IndexDef> indexesOn(long relation) {
         Map<Long, List<IndexDef>> known = indexesByRelation;
         if (known == null) {
             known = indexes.values().stream().collect(Collectors.groupingBy(IndexDef::relation));
             indexesByRelation = known;
         }
-        return known.getOrDefault(view.relation(), List.of()).stream()
-                .filter(index -> index.fits(view))
-                .toList();
+        return known.getOrDefault(relation, List.of());
     }
 
-    /** An index is in its view's schema. */
+    /** An index is in its relation's schema. */
     QualifiedName nameOf(IndexDef index) {
         return new QualifiedName(
                 viewOfRelation(index.relation())
                         .map(view -> view.qualifiedName().schema())
+                        .or(() -> table(index.relation()).map(TableDef::source))
                         .orElse(PUBLIC),
                 index.name());
     }

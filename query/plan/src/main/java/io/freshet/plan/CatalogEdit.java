@@ -22,6 +22,7 @@ final class CatalogEdit {
     private final List<RoleChange> roleChanges = new ArrayList<>();
 
     private final FormerNames formerNames;
+    private final Renaming renaming;
 
     /** The objects that clients have dropped or redefined. */
     private final Set<Long> changed = new HashSet<>();
@@ -32,6 +33,7 @@ final class CatalogEdit {
     CatalogEdit(Catalog next) {
         this.next = next;
         this.formerNames = new FormerNames(next);
+        this.renaming = new Renaming(next);
     }
 
     void make(List<CatalogChange> changes) {
@@ -68,7 +70,7 @@ final class CatalogEdit {
                 case CatalogChange.DropSchema(long id) -> next.object(id).ifPresent(this::dropSchema);
                 case CatalogChange.DefineInlined(InlinedDef definition) -> define(definition);
                 case CatalogChange.DropInlined(long id) -> next.inlined(id).ifPresent(this::drop);
-                case CatalogChange.Rename rename -> new Renaming(next).make(rename);
+                case CatalogChange.Rename rename -> renaming.make(rename);
                 case CatalogChange.SetProperty(Property property) -> next.set(property);
                 case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
                 case CatalogChange.ChangeRole(RoleChange role) -> {
@@ -79,6 +81,7 @@ final class CatalogEdit {
                 }
             }
         }
+        renaming.settle();
         next.replacements.settle(next.version());
         next.indexes.values().removeIf(index -> !isIndexable(index));
         settleRoles();
@@ -231,7 +234,7 @@ final class CatalogEdit {
 
     private void alter(TableDef table) {
         TableDef current = next.table(table.id()).orElseThrow(() -> missing(table.qualifiedName()));
-        if (current.descendsFrom(table)) {
+        if (current.descendsFrom(table) && current.awaitsKey() == table.awaitsKey()) {
             return;
         }
         if (!table.descendsFrom(current)) {
@@ -296,6 +299,7 @@ final class CatalogEdit {
 
     private boolean isIndexable(IndexDef index) {
         return next.viewOfRelation(index.relation()).filter(index::fits).isPresent()
+                || next.table(index.relation()).filter(index::fits).isPresent()
                 || next.replacements.requested().stream().anyMatch(index::fits);
     }
 

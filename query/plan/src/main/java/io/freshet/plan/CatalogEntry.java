@@ -62,6 +62,8 @@ public sealed interface CatalogEntry
         NAMES_VERSION,
         @Tag(21)
         FORMER_NAMES,
+        @Tag(22)
+        SPARED,
         @Tag(40)
         FROZEN
     }

@@ -4,9 +4,10 @@ import io.freshet.expr.function.Identifiers;
 import java.util.List;
 
 /**
- * An ordered index on a view. It names its columns, so it carries over to a replacement that has them.
+ * An ordered index on a view. It names its columns, so it carries over to a replacement that has them. One on a built-in source's table is
+ * only listed, since a source indexes what statements search by.
  *
- * @param relation the view's {@link ViewDef#relation}
+ * @param relation the view's {@link ViewDef#relation}, or the table's id
  */
 public record IndexDef(long id, String name, long relation, List<Key> keys) {
     /** One column of the index, and its order. */
@@ -20,8 +21,12 @@ public record IndexDef(long id, String name, long relation, List<Key> keys) {
 
     /** Its order of the rows of a view that it {@link #fits}. */
     public List<SortKey> order(ViewDef view) {
+        return order(view.columns());
+    }
+
+    public List<SortKey> order(List<ColumnDef> columns) {
         return keys.stream()
-                .map(key -> new SortKey(ColumnDef.indexOf(view.columns(), key.column), key.descending, key.nullsFirst))
+                .map(key -> new SortKey(ColumnDef.indexOf(columns, key.column), key.descending, key.nullsFirst))
                 .toList();
     }
 
@@ -31,5 +36,9 @@ public record IndexDef(long id, String name, long relation, List<Key> keys) {
                 && order(view).stream()
                         .allMatch(key -> key.column() >= 0
                                 && view.types().get(key.column()).isComparable());
+    }
+
+    boolean fits(TableDef table) {
+        return table.id() == relation && order(table.columns()).stream().allMatch(key -> key.column() >= 0);
     }
 }

@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import java.util.List;
+import java.util.Objects;
 
 /** An object that stands for a query, and that no worker computes by itself. */
 public sealed interface InlinedDef {
@@ -19,6 +20,18 @@ public sealed interface InlinedDef {
 
     /** Whether what it reads is read with its user's rights, and not with its owner's. */
     boolean asInvoker();
+
+    /** Whether they have the same query, with the same meanings and results. */
+    default boolean isWrittenAs(InlinedDef other) {
+        InlinedQuery own = query();
+        InlinedQuery its = other.query();
+        return columns().equals(other.columns())
+                && asInvoker() == other.asInvoker()
+                && own.sql().equals(its.sql())
+                && own.references().equals(its.references())
+                && own.wording().mentions().equals(its.wording().mentions())
+                && Objects.equals(own.timeZone(), its.timeZone());
+    }
 
     @Tag(1)
     record PlainView(long id, QualifiedName name, List<ColumnDef> columns, InlinedQuery query, boolean asInvoker)

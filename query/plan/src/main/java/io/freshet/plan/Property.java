@@ -125,4 +125,13 @@ public sealed interface Property extends CatalogEntry {
             return new Key(Kind.FORMER_NAMES, word);
         }
     }
+
+    /** It depends on a view that was swapped for this {@link Twins twin}, so PostgreSQL would drop it with the twin. */
+    @Tag(28)
+    record Spared(long object, long twin) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.SPARED, object);
+        }
+    }
 }

@@ -1,11 +1,21 @@
 package io.freshet.plan;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an object another name or schema. Nothing is computed again, since all that refers to it goes by its id. */
 final class Renaming {
     private final Catalog next;
     private final FormerNames formerNames;
+
+    /** The views that have been renamed, as they were before. */
+    private final Map<Long, Original> originals = new LinkedHashMap<>();
+
+    private record Original(
+            CatalogObject view, long version, @Nullable Property naming) {}
 
     Renaming(Catalog next) {
         this.next = next;
@@ -34,6 +44,15 @@ final class Renaming {
         rename(object, name);
     }
 
+    /** A view that ends a batch with the name that it began with has been seen under no other, so its subscribers can still resume. */
+    void settle() {
+        originals.forEach((id, original) -> {
+            if (next.object(id).equals(Optional.of(original.view)) && next.versionOf(id) == original.version) {
+                next.properties.compute(new CatalogEntry.Key(CatalogEntry.Kind.NAMING, id), (_, _) -> original.naming);
+            }
+        });
+    }
+
     private void renameSchema(CatalogObject schema, String name) {
         next.requireNoSchema(name);
         List<CatalogObject> members = next.objectsIn(schema.name());
@@ -56,6 +75,8 @@ final class Renaming {
             next.replacements.rename(id, name);
         }
         if (object.kind() == ObjectKind.MATERIALIZED_VIEW || object.kind() == ObjectKind.VIEW) {
+            originals.putIfAbsent(
+                    id, new Original(object, next.versionOf(id), next.property(CatalogEntry.Kind.NAMING, id, "")));
             formerNames.leave(object.qualifiedName(), false);
             formerNames.take(id, name, false);
         }

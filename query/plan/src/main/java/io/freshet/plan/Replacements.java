@@ -237,11 +237,7 @@ public final class Replacements {
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
         overtake(view, "replaced again");
         requests.add(newRequest(view, batch, null));
-        if (Objects.equals(view.dialect(), current.dialect())
-                && view.sql().equals(current.sql())
-                && view.words().editions().equals(current.words().editions())
-                && view.plan().equals(current.plan())
-                && view.columns().equals(current.columns())) {
+        if (view.isPlannedAs(current)) {
             end(request -> request.view.id() == view.id(), null);
         }
     }

@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
@@ -67,10 +68,23 @@ public record TableDef(
 
     /** The name of the primary key's constraint. */
     public String keyConstraint() {
-        return keyName == null ? name + "_pkey" : keyName;
+        return keyName == null || awaitsKey() ? name + "_pkey" : keyName;
     }
 
-    public TableDef withKeyName(String constraint) {
+    /** This table as one that was made without a key, which its transaction must give it. Until then its first column serves. */
+    public TableDef awaitingKey() {
+        return withKeyName("");
+    }
+
+    public static SqlException withoutKey() {
+        return SqlException.unsupported("a table without a primary key");
+    }
+
+    public boolean awaitsKey() {
+        return "".equals(keyName);
+    }
+
+    public TableDef withKeyName(@Nullable String constraint) {
         return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, generation, constraint);
     }
 

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,9 @@ public record ViewDef(
 
     /** Lower ids are kept for what is built in. */
     private static final long DERIVED_ID_BIT = 1L << 62;
+
+    private static final Pattern MAY_FIX_A_TIME =
+            Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b(?!\\s*\\()");
 
     /**
      * The point in the log of moments that divides two definitions.
@@ -420,5 +424,26 @@ public record ViewDef(
     /** With the same names and types, and the same ids for their labels. */
     public boolean hasColumnsOf(ViewDef other) {
         return columns.equals(other.columns) && ColumnDef.labelIds(types()).equals(ColumnDef.labelIds(other.types()));
+    }
+
+    /** Whether it has the other's text and plan. */
+    boolean isPlannedAs(ViewDef other) {
+        return hasTextOf(other) && plan.equals(other.plan);
+    }
+
+    /** Whether a new view says just what this one does. Their plans may differ, since sizes choose the order of joins. */
+    boolean meansTheSameAs(ViewDef made) {
+        return isPlannedAs(made)
+                || (hasTextOf(made)
+                        && failure == null
+                        && meanings().equals(made.meanings())
+                        && !MAY_FIX_A_TIME.matcher(sql).find());
+    }
+
+    private boolean hasTextOf(ViewDef other) {
+        return Objects.equals(dialect, other.dialect)
+                && sql.equals(other.sql)
+                && words().editions().equals(other.words().editions())
+                && columns.equals(other.columns);
     }
 }

@@ -43,6 +43,8 @@ class StoredQueriesTest {
                 CREATE VIEW "Te.am".plain WITH (security_invoker) AS SELECT counted.who, "Te.am".f(total::int) FROM"counted"WHERE total > 1;
                 CREATE MATERIALIZED VIEW top AS TABLE "Te.am".plain;
                 SET TimeZone = 'Asia/Tokyo'; CREATE MATERIALIZED VIEW days AS SELECT at::date FROM s.t; SET TimeZone = 'UTC';
+                CREATE VIEW "Te.am".counted AS SELECT 1 AS who;
+                CREATE VIEW spelled AS SELECT public.counted.total, "Te.am".counted.who, s.t.* FROM public.counted, "Te.am".counted, s.t;
                 ALTER TABLE s.t ADD later int;
                 ALTER MATERIALIZED VIEW counted RENAME TO "select"; ALTER FUNCTION "Te.am".f RENAME TO g; ALTER VIEW "Te.am".plain SET SCHEMA s;
                 CREATE VIEW counted AS SELECT 0 AS nothing;

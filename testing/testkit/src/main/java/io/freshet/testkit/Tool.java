@@ -12,6 +12,8 @@ public enum Tool {
     NODE("node"),
     /** With psycopg 3. */
     PYTHON("python3"),
+    /** With asyncpg, SQLAlchemy and pandas too. */
+    CLIENTS_PYTHON("python3"),
     RUBY("ruby"),
     CHROMIUM("chromium"),
     PROMTOOL("promtool");

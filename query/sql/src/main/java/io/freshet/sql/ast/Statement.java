@@ -94,6 +94,8 @@ public sealed interface Statement permits Command, Statement.Unbound {
 
     record AddColumn(Column column, boolean ifNotExists) implements Alteration {}
 
+    record AddKey(PrimaryKey key) implements Alteration {}
+
     record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     /** CREATE MATERIALIZED VIEW, with the text of its query as it was written. */

@@ -50,6 +50,7 @@ final class AlterationBinder {
         }
         for (Statement.Alteration alteration : alter.alterations()) {
             table = alteration instanceof Statement.AddColumn add ? add(table, add) : table;
+            table = alteration instanceof Statement.AddKey(Statement.PrimaryKey key) ? addKey(table, key) : table;
         }
         List<CatalogChange> changes = cascade.changes();
         return definitions.define(
@@ -76,6 +77,18 @@ final class AlterationBinder {
                 column,
                 Evaluator.compile(column.defaultOrNull(context.environment.zone()))
                         .value(now));
+    }
+
+    private static TableDef addKey(TableDef table, Statement.PrimaryKey key) {
+        if (!table.awaitsKey()) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+        }
+        if (!Relations.columns(table, key.columns()).equals(table.primaryKey())) {
+            throw SqlException.unsupported("adding a primary key on anything but the first column");
+        }
+        return table.withKeyName(key.name());
     }
 
     private TableDef drop(TableDef table, Statement.DropColumn drop) {

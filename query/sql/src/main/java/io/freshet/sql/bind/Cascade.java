@@ -87,6 +87,10 @@ final class Cascade {
         }
     }
 
+    boolean drops(CatalogObject object) {
+        return dropped.contains(object);
+    }
+
     List<CatalogChange> changes() {
         List<CatalogChange> changes = new ArrayList<>();
         // Another session's new definition has not taken effect, so a cascade that reaches only that leaves its view as

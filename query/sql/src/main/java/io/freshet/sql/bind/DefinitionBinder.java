@@ -27,6 +27,7 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Binds CREATE TABLE and CREATE MATERIALIZED VIEW to changes of the catalog. */
@@ -62,19 +63,18 @@ final class DefinitionBinder {
         context.storeIn("a default");
         List<ColumnDef> columns = Lists.map(create.columns(), column -> column(column, key.contains(column.name())));
         TableDef table = new TableDef(newId(), source, name.name(), columns, Lists.map(key, names::indexOf));
-        String keyName = create.primaryKeys().getFirst().name();
-        return define(
-                tag,
-                lookup.creation(
-                        new CatalogChange.CreateTable(keyName == null ? table : table.withKeyName(keyName)),
-                        table.id(),
-                        source),
-                List.of());
+        TableDef keyed = create.primaryKeys().isEmpty()
+                ? table.awaitingKey()
+                : table.withKeyName(create.primaryKeys().getFirst().name());
+        return define(tag, lookup.creation(new CatalogChange.CreateTable(keyed), table.id(), source), List.of());
     }
 
     private static List<String> primaryKey(Statement.CreateTable create, List<String> columns) {
         if (create.primaryKeys().isEmpty()) {
-            throw SqlException.unsupported("a table without a primary key");
+            if (columns.isEmpty() || !create.columns().getFirst().notNull()) {
+                throw TableDef.withoutKey();
+            }
+            return columns.subList(0, 1);
         }
         if (create.primaryKeys().size() > 1) {
             throw new SqlException(
@@ -119,17 +119,19 @@ final class DefinitionBinder {
     Bound createView(Statement.CreateView create) {
         String tag = "CREATE MATERIALIZED VIEW";
         ViewDef view = view(create);
-        if (create.ifNotExists() && lookup.relation(view.qualifiedName()).isPresent()) {
+        Optional<SparedView> spared =
+                create.orReplace() ? Optional.empty() : SparedView.named(view.qualifiedName(), context);
+        if (create.ifNotExists()
+                && spared.isEmpty()
+                && lookup.relation(view.qualifiedName()).isPresent()) {
             return skip(tag, "relation \"" + view.name() + "\" already exists");
         }
         if (view.relation() == view.id()) {
-            return define(
-                    tag,
-                    lookup.creation(
-                            new CatalogChange.CreateView(view),
-                            view.id(),
-                            view.qualifiedName().schema()),
-                    List.of());
+            List<CatalogChange> creation = lookup.creation(
+                    new CatalogChange.CreateView(view),
+                    view.id(),
+                    view.qualifiedName().schema());
+            return define(tag, spared.map(old -> old.giveWay(view, creation)).orElse(creation), List.of());
         }
         List<ViewDef> readers = Replanner.readersOfWholeRows(catalog, view, context.environment.newIds());
         return define(

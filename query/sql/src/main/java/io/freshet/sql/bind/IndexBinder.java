@@ -1,14 +1,15 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.IndexDef;
+import io.freshet.plan.ObjectKind;
 import io.freshet.plan.QualifiedName;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
@@ -22,11 +23,13 @@ final class IndexBinder {
     /** A name has 63 bytes at most, and a chosen one needs room for its ending. */
     private static final int MAX_STEM_BYTES = 55;
 
+    private final Catalog catalog;
     private final Names names;
     private final Relations relations;
     private final DefinitionBinder definitions;
 
     IndexBinder(Context context) {
+        this.catalog = context.catalog();
         this.names = new Names(context);
         this.relations = new Relations(context);
         this.definitions = new DefinitionBinder(context);
@@ -34,34 +37,34 @@ final class IndexBinder {
 
     Bound create(Statement.CreateIndex create) {
         String tag = "CREATE INDEX";
-        if (relations.findTable(create.view()).isPresent()) {
-            throw new SqlError(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "CREATE INDEX on a table is not supported",
-                            "A source indexes the columns that statements keep searching by, and views keep indexes of their own.")
-                    .toException();
+        CatalogObject relation = relations.relation(create.view());
+        if (relation.kind() != ObjectKind.MATERIALIZED_VIEW && relation.kind() != ObjectKind.TABLE) {
+            throw Names.wrongKind(relation, ObjectKind.MATERIALIZED_VIEW);
         }
-        ViewDef view = relations.view(create.view());
-        names.requireOwner(relations.relation(create.view()));
+        if (catalog.followed(relation.qualifiedName().schema()).isPresent()) {
+            throw SqlException.unsupported("CREATE INDEX on a table of a PostgreSQL source");
+        }
+        names.requireOwner(relation);
+        QualifiedName on = relation.qualifiedName();
         if (create.keys().size() > MAX_KEYS) {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "cannot use more than " + MAX_KEYS + " columns in an index");
         }
-        create.keys().forEach(key -> check(key.column(), view));
-        String name = create.name() == null ? chooseName(view, create.keys()) : create.name();
-        if (create.ifNotExists() && isTaken(view, name)) {
+        create.keys().forEach(key -> check(key.column(), catalog.columnsOf(relation.id())));
+        String name = create.name() == null ? chooseName(on, create.keys()) : create.name();
+        if (create.ifNotExists() && isTaken(on, name)) {
             return DefinitionBinder.skip(tag, "relation \"" + name + "\" already exists");
         }
-        IndexDef index = new IndexDef(definitions.newId(), name, view.relation(), create.keys());
+        IndexDef index = new IndexDef(definitions.newId(), name, relation.id(), create.keys());
         return definitions.define(tag, List.of(new CatalogChange.CreateIndex(index)), List.of());
     }
 
-    private static void check(String column, ViewDef view) {
-        int place = ColumnDef.indexOf(view.columns(), column);
+    private static void check(String column, List<ColumnDef> columns) {
+        int place = ColumnDef.indexOf(columns, column);
         if (place < 0) {
             throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + column + "\" does not exist");
         }
-        SqlType type = view.types().get(place);
+        SqlType type = columns.get(place).type();
         if (!type.isComparable()) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT, "data type " + type + " has no order, and cannot be indexed");
@@ -69,20 +72,19 @@ final class IndexBinder {
     }
 
     /** As PostgreSQL does: {@code view_a_b_idx}, with a number if that is taken. */
-    private String chooseName(ViewDef view, List<IndexDef.Key> keys) {
-        String stem = view.qualifiedName().name() + "_" + String.join("_", Lists.map(keys, IndexDef.Key::column));
+    private String chooseName(QualifiedName on, List<IndexDef.Key> keys) {
+        String stem = on.name() + "_" + String.join("_", Lists.map(keys, IndexDef.Key::column));
         while (stem.getBytes(StandardCharsets.UTF_8).length > MAX_STEM_BYTES) {
             stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
         }
         String name = stem + "_idx";
-        for (int number = 1; isTaken(view, name); number++) {
+        for (int number = 1; isTaken(on, name); number++) {
             name = stem + "_idx" + number;
         }
         return name;
     }
 
-    private boolean isTaken(ViewDef view, String name) {
-        return names.relation(new QualifiedName(view.qualifiedName().schema(), name))
-                .isPresent();
+    private boolean isTaken(QualifiedName on, String name) {
+        return names.relation(new QualifiedName(on.schema(), name)).isPresent();
     }
 }

@@ -20,7 +20,6 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +70,15 @@ final class InlinedBinder {
                 !Lists.map(columns, ColumnDef::name)
                         .equals(Field.names(rows.names().fields())));
         InlinedDef view = new InlinedDef.PlainView(id, name, columns, query, create.asInvoker());
+        if (replaced != null) {
+            return definitions.define("CREATE VIEW", replacement(view), List.of());
+        }
+        List<CatalogChange> creation = names.creation(new CatalogChange.DefineInlined(view), id, name.schema());
         return definitions.define(
                 "CREATE VIEW",
-                replaced == null
-                        ? names.creation(new CatalogChange.DefineInlined(view), id, name.schema())
-                        : replacement(view),
+                SparedView.named(name, context)
+                        .map(old -> old.giveWay(view, creation))
+                        .orElse(creation),
                 List.of());
     }
 
@@ -220,12 +223,7 @@ final class InlinedBinder {
     private List<CatalogChange> replacement(InlinedDef next) {
         InlinedDef present = catalog.inlined(next.id()).orElseThrow();
         InlinedQuery old = present.query();
-        InlinedQuery query = next.query();
-        if (next.with(next.name(), old).equals(present)
-                && query.sql().equals(old.sql())
-                && query.references().equals(old.references())
-                && query.wording().mentions().equals(old.wording().mentions())
-                && Objects.equals(query.timeZone(), old.timeZone())) {
+        if (next.with(next.name(), old).equals(present) && next.isWrittenAs(present)) {
             return List.of();
         }
         CatalogChange change = new CatalogChange.DefineInlined(next);

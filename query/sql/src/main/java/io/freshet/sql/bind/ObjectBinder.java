@@ -8,6 +8,7 @@ import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Property;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.SchemaDef;
 import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
@@ -217,7 +218,12 @@ final class ObjectBinder {
             return List.of(new CatalogChange.Rename(object.id(), null, acceptable(name)));
         }
         names.require(new Need(Privilege.CREATE, names.schema(schema)));
-        return List.of(new CatalogChange.Rename(object.id(), schema, name));
+        CatalogChange.Rename rename = new CatalogChange.Rename(object.id(), schema, name);
+        return object.kind() == ObjectKind.VIEW || object.kind() == ObjectKind.MATERIALIZED_VIEW
+                ? SparedView.named(new QualifiedName(schema, name), context)
+                        .map(old -> old.giveWay(object, rename))
+                        .orElse(List.of(rename))
+                : List.of(rename);
     }
 
     private List<CatalogChange> handOver(CatalogObject object, long heir) {

@@ -117,14 +117,19 @@ public final class Export {
                         table.primaryKey(),
                         place -> Identifiers.quote(table.columns().get(place).name()))));
         add("CREATE TABLE " + new QualifiedName(table.source(), table.name()).quoted() + " " + list(parts));
+        write(catalog.indexesOf(table), new QualifiedName(table.source(), table.name()));
     }
 
     private void write(ViewDef view) {
         useZone(view.timeZone());
         add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted() + " AS\n" + QueryText.of(view, catalog));
-        for (IndexDef index : catalog.indexesOf(view)) {
-            add("CREATE INDEX " + Identifiers.quote(index.name()) + " ON "
-                    + view.qualifiedName().quoted() + " " + list(Lists.map(index.keys(), IndexDef.Key::toSql)));
+        write(catalog.indexesOf(view), view.qualifiedName());
+    }
+
+    private void write(List<IndexDef> indexes, QualifiedName relation) {
+        for (IndexDef index : indexes) {
+            add("CREATE INDEX " + Identifiers.quote(index.name()) + " ON " + relation.quoted() + " "
+                    + list(Lists.map(index.keys(), IndexDef.Key::toSql)));
         }
     }
 

@@ -13,9 +13,12 @@ import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.sql.rel.Lists;
+import io.freshet.sql.syntax.Qualifiers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +37,9 @@ public final class QueryText {
     private final String sql;
     private final List<Reference> references;
     private final boolean keepsWholeRows;
+
+    /** The relations that are no longer written by the names that columns may be qualified with. */
+    private final Map<QualifiedName, String> aliases = new HashMap<>();
 
     private QueryText(Catalog catalog, String sql, List<Reference> references, boolean keepsWholeRows) {
         this.catalog = catalog;
@@ -63,7 +69,7 @@ public final class QueryText {
             text.append(sql, at, keywords.start()).append(keywords.group(1) == null ? "" : "SELECT * FROM ");
             // A quoted name needs no space around it.
             text.append(!text.isEmpty() && Character.isLetterOrDigit(text.charAt(text.length() - 1)) ? " " : "")
-                    .append(write(mention, keywords.group(2) == null ? "" : "ONLY "))
+                    .append(write(mention, keywords.group(2) == null ? "" : "ONLY ", wording))
                     .append(
                             mention.end() < sql.length() && Character.isJavaIdentifierPart(sql.charAt(mention.end()))
                                     ? " "
@@ -71,17 +77,18 @@ public final class QueryText {
             at = mention.end();
         }
         text.append(sql, at, sql.length());
+        String query = aliases.isEmpty() ? text.toString() : Qualifiers.replace(text.toString(), aliases);
         // A result may take its name from a function.
         boolean callsRenamed = wording.mentions().stream()
                 .anyMatch(mention -> mention.use() == Wording.Use.CALL
                         && !nameOf(mention, null).name().equals(mention.meant().name()));
         return (wording.renamesColumns() || callsRenamed) && !columns.isEmpty()
-                ? "SELECT * FROM (" + text + ") AS named ("
+                ? "SELECT * FROM (" + query + ") AS named ("
                         + String.join(", ", Lists.map(columns, column -> Identifiers.quote(column.name()))) + ")"
-                : text.toString();
+                : query;
     }
 
-    private String write(Wording.Mention mention, String only) {
+    private String write(Wording.Mention mention, String only, Wording wording) {
         Reference input = references.stream()
                 .filter(each -> mention.use() != Wording.Use.CALL && each.isCalled(mention.meant()))
                 .findFirst()
@@ -91,10 +98,19 @@ public final class QueryText {
         Optional<String> narrowed = Optional.ofNullable(input)
                 .flatMap(this::columnsAsKnown)
                 .map(list -> "(SELECT " + list + " FROM " + relation + ")");
-        boolean needsAlias = mention.use() == Wording.Use.RELATION
-                && (narrowed.isPresent() || !name.name().equals(mention.meant().name()));
-        return narrowed.orElse(relation)
-                + (needsAlias ? " AS " + Identifiers.quote(mention.meant().name()) : "");
+        QualifiedName meant = mention.meant();
+        if (mention.use() != Wording.Use.RELATION || (narrowed.isEmpty() && name.equals(meant))) {
+            return narrowed.orElse(relation);
+        }
+        // Only their schemas tell namesakes apart.
+        boolean hasNamesake = Qualifiers.isOnlyUsedWithSchema(sql, meant)
+                && wording.mentions().stream()
+                        .anyMatch(other -> other.use() == Wording.Use.RELATION
+                                && other.meant().name().equals(meant.name())
+                                && !other.meant().equals(meant));
+        String alias = hasNamesake ? meant.schema() + "." + meant.name() : meant.name();
+        aliases.put(meant, alias);
+        return narrowed.orElse(relation) + " AS " + Identifiers.quote(alias);
     }
 
     private QualifiedName nameOf(Wording.Mention mention, @Nullable Reference input) {

@@ -70,6 +70,11 @@ final class DefinitionParser {
         if (!adds && !in.accept("drop")) {
             throw unsupportedObject("ALTER TABLE ...");
         }
+        if (adds && (in.sees("primary") || (in.sees("constraint") && in.peek(2).is("primary")))) {
+            String constraint = startConstraint();
+            in.expect("primary", "key");
+            return new Statement.AddKey(new Statement.PrimaryKey(constraint, in.parenthesizedList(in::name)));
+        }
         if (!in.accept("column") && !in.peek().isName()) {
             throw unsupportedObject(adds ? "ALTER TABLE ... ADD" : "ALTER TABLE ... DROP");
         }

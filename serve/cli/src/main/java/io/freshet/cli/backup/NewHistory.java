@@ -216,6 +216,9 @@ public final class NewHistory {
                 .toList();
         followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
+        catalog.tables()
+                .forEach(table ->
+                        catalog.indexesOf(table).forEach(index -> changes.add(new CatalogChange.CreateIndex(index))));
         changes.addAll(CreationOrder.changesFor(catalog));
         catalog.views()
                 .forEach(view ->

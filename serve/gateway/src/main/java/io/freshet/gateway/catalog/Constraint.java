@@ -27,6 +27,7 @@ record Constraint(long oid, String name, Relation table, List<Relation.Column> c
                         .map(column ->
                                 new Constraint(column.oid(), nameOf(table, column), table, List.of(column), false)),
                 table.indexed()
+                        .filter(each -> each.index().primary())
                         .map(key ->
                                 new Constraint(key.index().oid(), key.index().name(), table, key.columns(), true)));
     }

@@ -86,14 +86,12 @@ final class Dependencies {
             Part rule = new Part("pg_rewrite", relation.oid());
             add(rule, whole, INTERNAL, sheet);
             ofQuery(image, rule, relation.id(), sheet);
-            relation.indexed()
-                    .forEach(each -> each.columns()
-                            .forEach(column -> add(
-                                    new Part("pg_class", each.index().oid()),
-                                    part(relation, column),
-                                    AUTOMATIC,
-                                    sheet)));
         }
+        relation.indexed()
+                .filter(each -> !each.index().primary())
+                .forEach(each -> each.columns()
+                        .forEach(column -> add(
+                                new Part("pg_class", each.index().oid()), part(relation, column), AUTOMATIC, sheet)));
     }
 
     private static void ofConstraint(Constraint constraint, Sheet sheet) {

@@ -3,6 +3,7 @@ package io.freshet.gateway.catalog;
 import io.freshet.gateway.auth.User;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.IndexDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
@@ -111,15 +112,19 @@ public final class Image {
                         Relation.MATERIALIZED_VIEW,
                         view.qualifiedName(),
                         view.columns(),
-                        Lists.map(
-                                catalog.indexesOf(view),
-                                index -> new Relation.Index(
-                                        index.id(), oids.of(index.id()), index.name(), false, index.order(view)))));
+                        indexes(catalog.indexesOf(view), view.columns())));
         for (InlinedDef view : catalog.inlined()) {
             if (view instanceof InlinedDef.PlainView && user.mayUse(catalog, view.id())) {
                 add(view.id(), Relation.VIEW, view.name(), view.columns(), List.of());
             }
         }
+    }
+
+    private List<Relation.Index> indexes(List<IndexDef> own, List<ColumnDef> columns) {
+        return Lists.map(
+                own,
+                index ->
+                        new Relation.Index(index.id(), oids.of(index.id()), index.name(), false, index.order(columns)));
     }
 
     private void add(TableDef table) {
@@ -143,9 +148,11 @@ public final class Image {
                 table.source(),
                 table.name(),
                 columns,
-                key.isEmpty()
-                        ? List.of()
-                        : List.of(new Relation.Index(id, oids.of(id) + 1, table.keyConstraint(), true, key))));
+                Lists.concat(
+                        key.isEmpty()
+                                ? List.of()
+                                : List.of(new Relation.Index(id, oids.of(id) + 1, table.keyConstraint(), true, key)),
+                        indexes(catalog.indexesOf(table), table.columns()))));
     }
 
     private void add(long id, char kind, QualifiedName name, List<ColumnDef> columns, List<Relation.Index> own) {

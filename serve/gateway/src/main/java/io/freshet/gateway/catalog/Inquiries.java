@@ -27,6 +27,7 @@ final class Inquiries {
         CatalogFunctions.define(
                 "pg_char_to_encoding(name) int4",
                 call -> call.text(0).matches("(?i)utf-?8|unicode") ? ServerListings.UTF8 : -1);
+        CatalogFunctions.define("nameconcatoid(name, oid) name", call -> call.text(0) + "_" + call.oid(1));
         defineVisibility();
         defineProperties();
         defineStorage();

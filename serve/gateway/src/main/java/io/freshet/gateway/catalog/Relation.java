@@ -48,7 +48,7 @@ record Relation(long id, long oid, char kind, String schema, String name, List<C
         }
     }
 
-    /** A table's primary key, whose constraint has the same name and OID, or an index on a view. */
+    /** A table's primary key, whose constraint has the same name and OID, or an index that a statement has made. */
     record Index(long id, long oid, String name, boolean primary, List<SortKey> keys) {}
 
     /** An index with the relation that it is on. */

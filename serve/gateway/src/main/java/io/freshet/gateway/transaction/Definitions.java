@@ -15,6 +15,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Premise;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Twins;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.time.Duration;
@@ -97,6 +98,13 @@ public final class Definitions {
             if (change instanceof Premise premise) {
                 premise.require(overlaid);
                 changes.add(premise);
+            }
+        }
+        if (more.size() == 1 && more.getFirst() instanceof CatalogChange.Rename rename) {
+            Optional<List<CatalogChange>> trade = new Twins(overlaid).insteadOf(rename, base);
+            if (trade.isPresent()) {
+                apply(trade.get());
+                return List.of();
             }
         }
         SqlError refusal = refusalByOldDefinitions(more);
@@ -223,7 +231,9 @@ public final class Definitions {
      * uses those tables until the DDL is decided, so what the transaction read of them still holds when it commits.
      */
     CompletableFuture<Done> prepare(Job job, SourceWork sources) {
-        var _ = catalog();
+        if (catalog().tables().stream().anyMatch(TableDef::awaitsKey)) {
+            throw TableDef.withoutKey();
+        }
         if (hasBorrowed) {
             throw entangled();
         }

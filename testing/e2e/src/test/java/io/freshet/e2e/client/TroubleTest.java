@@ -91,8 +91,12 @@ class TroubleTest {
                     .isEqualTo(end.equals("COMMIT") ? "committed" : "aborted");
         }
         assertThat(second.value("SELECT pg_xact_status('3') IS NULL")).isEqualTo("t");
-        assertThat(second.error("SELECT txid_status(id) FROM (VALUES (3::bigint)) known (id)"))
-                .isEqualTo("0A000");
+        first.run("BEGIN");
+        String open = first.value("SELECT txid_current()");
+        assertThat(second.rows("SELECT coalesce(txid_status(id), 'forgotten') FROM (VALUES (3), (" + open
+                        + ")) known (id) ORDER BY id"))
+                .containsExactly("forgotten", "in progress");
+        first.run("ROLLBACK");
         assertThat(second.error("SELECT txid_status(9000000000000000000)")).isEqualTo("22023");
     }
 

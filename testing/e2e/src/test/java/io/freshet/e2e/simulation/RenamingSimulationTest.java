@@ -130,6 +130,32 @@ class RenamingSimulationTest {
         assertThat(succeed(two, statement)).isEqualTo(answer);
     }
 
+    @ParameterizedTest
+    @CsvSource({"MATERIALIZED VIEW, live, SELECT sum(n) AS n FROM a.item", "VIEW, plain, TABLE live"})
+    void aViewThatIsSwappedForItsTwinKeepsItsReadersButNotItsGrants(String kind, String name, String query) {
+        succeed(
+                one,
+                "CREATE MATERIALIZED VIEW top AS TABLE plain; CREATE ROLE before; CREATE ROLE after; GRANT SELECT ON "
+                        + name + " TO before");
+        String frontier = succeed(two, "TABLE " + name + "; SHOW freshet.frontier");
+        SqlClient subscriber = SqlClient.patient(sim, gateways, "gateway-2");
+        succeed(subscriber, "DECLARE open CURSOR FOR SUBSCRIBE " + name + "; FETCH 2 FROM open");
+
+        succeed(one, """
+                CREATE %1$s twin AS %3$s; GRANT SELECT ON twin TO after;
+                ALTER TABLE %2$s RENAME TO backup; ALTER TABLE twin RENAME TO %2$s""".formatted(kind, name, query));
+        succeed(one, "DROP " + kind + " backup CASCADE");
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+
+        assertThat(succeed(two, "SELECT concat_ws(' ', top.n, above.n) FROM top, above"))
+                .isEqualTo("3 3");
+        assertThat(succeed(subscriber, "FETCH 5 FROM open")).isNotNull();
+        assertThat(resume(name, frontier)).isNull();
+        assertThat(succeed(two, "SELECT relacl FROM pg_class WHERE relname = '" + name + "'"))
+                .contains("after=r")
+                .doesNotContain("before");
+    }
+
     @Test
     void aViewMayBeRenamedWhileItIsReplaced() {
         sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
