@@ -185,7 +185,7 @@ SELECT b, sum((SELECT count(*) FROM s.t1 y WHERE y.a = abs(x.a))) FILTER (WHERE 
 
 -- JSON paths and shapes
 SELECT id, jsonb_path_query(jsonb_build_object('items', jsonb_build_array(a, b, c, d)), '$.items[*] ? (@ > 1 || @ starts with "a")') FROM s.t0
-SELECT a, count(*) FROM s.t0 WHERE jsonb_build_array(b, d) @@ '$[0] < $[1]' OR to_jsonb(e) @? '$.datetime() ? (@ > "2020-01-01".date())' GROUP BY a
+SELECT a, count(*) FROM s.t0 WHERE jsonb_build_array(b, d) @@ '$[0] < $[1]' OR jsonb_path_exists(to_jsonb(e), '$.datetime() ? (@ > "2020-01-01".date())') GROUP BY a
 SELECT sum(CASE WHEN pg_input_is_valid(c, 'numeric') THEN c::numeric END), count(*) FILTER (WHERE pg_input_is_valid(d::text, 'int2')) FROM s.t0
 SELECT x.id, y.id AS fence, point(x.a, x.b) <-> point(y.a, y.b) AS distance FROM s.t0 x JOIN s.t1 y ON polygon(box(point(0, 0), point(y.a, y.b))) @> point(x.a, x.b)
 SELECT id, point(a, b) AS place, circle(point(a, b), 2) <-> point(9, 9) AS gap FROM s.t0 ORDER BY point(a, b) <-> point(1, 1), id LIMIT 3
