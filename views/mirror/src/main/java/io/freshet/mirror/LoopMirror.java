@@ -63,7 +63,7 @@ final class LoopMirror implements Mirror {
 
     @Override
     public Pin pin(Moment moment) {
-        loops.all().forEach(loop -> loop.env().execute(() -> loop.pins().add(moment)));
+        loops.all().forEach(loop -> loop.pins().add(moment));
         return new OpenPin(moment);
     }
 
@@ -149,7 +149,7 @@ final class LoopMirror implements Mirror {
         @Override
         public void close() {
             if (!closed.getAndSet(true)) {
-                loops.all().forEach(loop -> loop.env().execute(() -> loop.pins().remove(moment)));
+                loops.all().forEach(loop -> loop.pins().remove(moment));
             }
         }
     }

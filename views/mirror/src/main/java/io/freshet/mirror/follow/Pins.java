@@ -6,20 +6,20 @@ import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The moments that open transactions read at. */
+/** The moments that open transactions read at. Any thread may use it, so that a transaction needn't wake the loop. */
 public final class Pins {
     private final SortedMap<Moment, Integer> counts = new TreeMap<>(Comparator.comparingLong(Moment::seq));
 
-    public void add(Moment moment) {
+    public synchronized void add(Moment moment) {
         counts.merge(moment, 1, Integer::sum);
     }
 
-    public void remove(Moment moment) {
+    public synchronized void remove(Moment moment) {
         counts.computeIfPresent(moment, (_, count) -> count == 1 ? null : count - 1);
     }
 
     /** Whether a moment before {@code later} is pinned at which a view stood at this frontier. */
-    boolean holds(Frontier frontier, Moment later) {
+    synchronized boolean holds(Frontier frontier, Moment later) {
         if (counts.isEmpty() || counts.firstKey().seq() >= later.seq()) {
             return false;
         }
