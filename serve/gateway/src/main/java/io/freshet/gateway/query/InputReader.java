@@ -55,7 +55,10 @@ final class InputReader {
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private @Nullable String primary;
 
-    private InputSizes sizes = InputSizes.UNKNOWN;
+    /** The source whose primary could answer, but is spared a long scan. */
+private @Nullable String spared;
+
+private InputSizes sizes = InputSizes.UNKNOWN;
 
     private List<Premise> names = List.of();
 
@@ -108,7 +111,7 @@ final class InputReader {
 
     /**
      * Finds out how big the tables are, where that matters, and leaves a long scan to the replicas unless the transaction needs
-     * the primary's rows. There it holds up no commit, and its rows stream.
+     * the primary's rows, or they are behind. There it holds up no commit, and its rows stream.
      *
      * @param enough how many rows of any one input will do
      */
@@ -119,19 +122,29 @@ final class InputReader {
                         && (!mayMove || enough < Long.MAX_VALUE || InputSizes.hasEquality(tables.getFirst())))) {
             return CompletableFuture.completedFuture(sizes);
         }
-        return InputSizes.of(cluster, job, tables).thenApply(found -> {
-            sizes = found;
-            primary = mayMove && tables.stream().anyMatch(found::isLongScan) ? null : primary;
-            return found;
-        });
-    }
+        return InputSizes.of(cluster, job, tables).thenCompose(found -> {
+sizes = found;
+Input.Table longOne = mayMove ? tables.stream().filter(found::isLongScan).findFirst().orElse(null) : null;
+return longOne == null
+? CompletableFuture.completedFuture(found)
+: ReplicaScan.isPrompt(cluster, job, longOne.scan().table()).thenApply(isPrompt -> {
+spared = isPrompt ? primary : null;
+primary = isPrompt ? null : primary;
+return found;
+});
+});
+}
 
     CompletableFuture<List<Answer>> open(long enough) {
         scope.giveWayIfHeldUp(job);
         return plan(enough)
                 .thenCompose(_ -> read(enough))
                 .exceptionallyCompose(failure -> {
-                    // A lone statement leaves nothing behind at a primary that finds its rows too many.
+                    if (spared != null && Futures.hasState(failure, SqlState.CANNOT_CONNECT_NOW)) {
+primary = spared;
+return read(enough);
+}
+// A lone statement leaves nothing behind at a primary that finds its rows too many.
                     if (primary == null
                             || !scope.isAlone()
                             || scope.willWriteTo(primary)

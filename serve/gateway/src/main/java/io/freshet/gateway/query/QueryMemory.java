@@ -11,7 +11,9 @@ import io.freshet.runtime.config.ClusterSetting;
 
 /** The memory and the disk of a query's operators, or of its sort. One thread at a time may use it. */
 final class QueryMemory {
-    /** What is left of the limit is for what can't spill, and for what is on its way to disk. */
+    /** A structure that is giving its rows to the next can't move meanwhile, so both may be in memory. */
+private static final long MOST_BYTES = 2 * Rows.MAX_QUERY_BYTES;
+
     private static final long MOST_ROOM_BYTES = Rows.MAX_QUERY_BYTES / 4 * 3;
 
     private static final long LEAST_ROOM_BYTES = Rows.MAX_QUERY_BYTES / 16;
@@ -37,7 +39,7 @@ final class QueryMemory {
                 Rows.MAX_QUERY_BYTES,
                 env.config().get(ClusterSetting.GATEWAY_QUERY_DISK_BYTES),
                 "gateway.query_disk_bytes");
-        return new Limits(Rows.MAX_QUERY_BYTES, this::hold, Long.MAX_VALUE, overflow);
+        return new Limits(MOST_BYTES, this::hold, Long.MAX_VALUE, overflow);
     }
 
     /** Claims this much in place of what was held before. It throws if the job has been cancelled. */
