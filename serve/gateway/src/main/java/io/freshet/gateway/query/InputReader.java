@@ -56,9 +56,9 @@ final class InputReader {
     private @Nullable String primary;
 
     /** The source whose primary could answer, but is spared a long scan. */
-private @Nullable String spared;
+    private @Nullable String spared;
 
-private InputSizes sizes = InputSizes.UNKNOWN;
+    private InputSizes sizes = InputSizes.UNKNOWN;
 
     private List<Premise> names = List.of();
 
@@ -123,17 +123,19 @@ private InputSizes sizes = InputSizes.UNKNOWN;
             return CompletableFuture.completedFuture(sizes);
         }
         return InputSizes.of(cluster, job, tables).thenCompose(found -> {
-sizes = found;
-Input.Table longOne = mayMove ? tables.stream().filter(found::isLongScan).findFirst().orElse(null) : null;
-return longOne == null
-? CompletableFuture.completedFuture(found)
-: ReplicaScan.isPrompt(cluster, job, longOne.scan().table()).thenApply(isPrompt -> {
-spared = isPrompt ? primary : null;
-primary = isPrompt ? null : primary;
-return found;
-});
-});
-}
+            sizes = found;
+            Input.Table longOne = mayMove
+                    ? tables.stream().filter(found::isLongScan).findFirst().orElse(null)
+                    : null;
+            return longOne == null
+                    ? CompletableFuture.completedFuture(found)
+                    : ReplicaScan.isPrompt(cluster, job, longOne.scan().table()).thenApply(isPrompt -> {
+                        spared = isPrompt ? primary : null;
+                        primary = isPrompt ? null : primary;
+                        return found;
+                    });
+        });
+    }
 
     CompletableFuture<List<Answer>> open(long enough) {
         scope.giveWayIfHeldUp(job);
@@ -141,10 +143,10 @@ return found;
                 .thenCompose(_ -> read(enough))
                 .exceptionallyCompose(failure -> {
                     if (spared != null && Futures.hasState(failure, SqlState.CANNOT_CONNECT_NOW)) {
-primary = spared;
-return read(enough);
-}
-// A lone statement leaves nothing behind at a primary that finds its rows too many.
+                        primary = spared;
+                        return read(enough);
+                    }
+                    // A lone statement leaves nothing behind at a primary that finds its rows too many.
                     if (primary == null
                             || !scope.isAlone()
                             || scope.willWriteTo(primary)

@@ -12,7 +12,7 @@ import io.freshet.runtime.config.ClusterSetting;
 /** The memory and the disk of a query's operators, or of its sort. One thread at a time may use it. */
 final class QueryMemory {
     /** A structure that is giving its rows to the next can't move meanwhile, so both may be in memory. */
-private static final long MOST_BYTES = 2 * Rows.MAX_QUERY_BYTES;
+    private static final long MOST_BYTES = 2 * Rows.MAX_QUERY_BYTES;
 
     private static final long MOST_ROOM_BYTES = Rows.MAX_QUERY_BYTES / 4 * 3;
 

@@ -1,12 +1,7 @@
 package io.freshet.gateway.query;
 
-import io.freshet.core.SqlState;
 import io.freshet.core.SqlError;
-import io.freshet.runtime.Timer;
-import io.freshet.gateway.rows.Beginning;
-import io.freshet.gateway.async.Job;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
@@ -14,44 +9,61 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.ReplicaRows;
+import io.freshet.gateway.rows.Beginning;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.read.Conditions;
+import io.freshet.runtime.Timer;
 import io.freshet.source.Narrowing;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceReader;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read of a table as it was at a position, which its source's replicas answer. */
 record ReplicaScan(Input.Table input, Bindings bindings, long position) {
     /** Longer than a replica trails its primary when all is well. */
-private static final Duration PATIENCE = Duration.ofMillis(300);
+    private static final Duration PATIENCE = Duration.ofMillis(300);
 
-/** Whether a read of the table at a new moment would start soon. It asks a replica for no rows at the source's head. */
-static CompletableFuture<Boolean> isPrompt(Cluster cluster, Job job, TableDef table) {
-if (!cluster.controller().isConnected()) {
-return CompletableFuture.completedFuture(false);
-}
-return cluster.summary(job, table.source()).thenCompose(summary -> {
-if (summary.isEmpty()) {
-return CompletableFuture.completedFuture(false);
-}
-RowSource none = ReplicaRows.of(cluster, table, new int[0], new Narrowing(Exprs.FALSE, List.of()), (stream, sink) -> stream.snapshot(summary.get().head(), sink), rows -> rows, "the head is gone");
-Job probe = new Job(cluster.env());
-Timer limit = cluster.env().schedule(PATIENCE, () -> probe.cancel(new SqlError(SqlState.QUERY_CANCELED, "the replicas are behind")));
-return job.await(Beginning.of(probe, none, 0).handle((_, failure) -> {
-limit.cancel();
-return failure == null;
-}).copy());
-});
-}
+    /** Whether a read of the table at a new moment would start soon. It asks a replica for no rows at the source's head. */
+    static CompletableFuture<Boolean> isPrompt(Cluster cluster, Job job, TableDef table) {
+        if (!cluster.controller().isConnected()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return cluster.summary(job, table.source()).thenCompose(summary -> {
+            if (summary.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            RowSource none = ReplicaRows.of(
+                    cluster,
+                    table,
+                    new int[0],
+                    new Narrowing(Exprs.FALSE, List.of()),
+                    (stream, sink) -> stream.snapshot(summary.get().head(), sink),
+                    rows -> rows,
+                    "the head is gone");
+            Job probe = new Job(cluster.env());
+            Timer limit = cluster.env()
+                    .schedule(
+                            PATIENCE,
+                            () -> probe.cancel(new SqlError(SqlState.QUERY_CANCELED, "the replicas are behind")));
+            return job.await(Beginning.of(probe, none, 0)
+                    .handle((_, failure) -> {
+                        limit.cancel();
+                        return failure == null;
+                    })
+                    .copy());
+        });
+    }
 
-/** What a replica can leave out, if only rows that meet one more condition are of use. */
+    /** What a replica can leave out, if only rows that meet one more condition are of use. */
     Narrowing narrowing(Expr values) {
         return Narrowing.of(input.scan().table(), input.columns(), Conditions.narrowed(condition(), values));
     }

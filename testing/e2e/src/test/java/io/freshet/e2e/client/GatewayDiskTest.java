@@ -3,6 +3,7 @@ package io.freshet.e2e.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -10,8 +11,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +39,7 @@ class GatewayDiskTest {
             }
             client.run("CREATE MATERIALIZED VIEW big AS TABLE a.big");
             assertThat(client.value("SELECT count(*) FROM big")).isEqualTo("" + ROWS);
+            awaitRest(cluster.dir().resolve("gateway-2/scratch"));
             spoilTables(cluster.dir().resolve("gateway-2"));
 
             List<String> lines = firstEvent(cluster);
@@ -49,6 +55,20 @@ class GatewayDiskTest {
                     .endsWith("")
                     .anySatisfy(line -> assertThat(line.split("diff")).hasSize(ROWS + 1));
         }
+    }
+
+    /** A merge that met the damage would rightly stop the gateway before the event began. The last starts 2 s after the view's last change. */
+    private static void awaitRest(Path scratch) throws InterruptedException {
+        for (Map<String, Long> before = Map.of(); before.isEmpty() || !before.equals(sizesIn(scratch)); ) {
+            before = sizesIn(scratch);
+            Thread.sleep(Duration.ofSeconds(4));
+        }
+    }
+
+    private static Map<String, Long> sizesIn(Path folder) {
+        return Stream.ofNullable(folder.toFile().listFiles())
+                .flatMap(Arrays::stream)
+                .collect(Collectors.toMap(File::getName, File::length));
     }
 
     /** Damages the later rows of each file, so that the first are sent before it shows. */

@@ -30,7 +30,7 @@ final class RunSet {
 
     private static final long MOST_SORTED_BY_A_READ = 16 << 10;
 
-/** A run is merged with those smaller than it when they have so many times its size: while changes come, and once they rest. */
+    /** A run is merged with those smaller than it when they have so many times its size: while changes come, and once they rest. */
     private static final double BUSY_RATIO = 5;
 
     private static final double RESTING_RATIO = 1 / 8.0;
@@ -129,14 +129,14 @@ final class RunSet {
     Changes candidates(Filter filter) {
         List<RowBatch> loose = new ArrayList<>(1);
         if (unsorted.byteSize() > 0) {
-loose.addAll(unsorted.suits(filter) ? List.of(unsorted.mayPass(filter)) : unsorted.all());
-}
-// Each reader would sort these for itself.
-if (Batches.byteSize(loose) > MOST_SORTED_BY_A_READ && unsorted.byteSize() <= LIGHT_BYTES) {
-sortAll();
-merge();
-loose.clear();
-}
+            loose.addAll(unsorted.suits(filter) ? List.of(unsorted.mayPass(filter)) : unsorted.all());
+        }
+        // Each reader would sort these for itself.
+        if (Batches.byteSize(loose) > MOST_SORTED_BY_A_READ && unsorted.byteSize() <= LIGHT_BYTES) {
+            sortAll();
+            merge();
+            loose.clear();
+        }
         sorting.values().forEach(loose::addAll);
         return new Changes(loose, List.of(), runs);
     }
