@@ -200,7 +200,12 @@ Most of these rest on the project's own tests, which the evidence names.
 | P104 | No answer of the earlier view follows one of the later. | held at `3f2d09a2` | `RenamingSimulationTest`. |
 | P105 | `40001` otherwise. | held at `3f2d09a2` | `ReplacementsSimulationTest`. |
 | P106 | A warning, or no later use of the right. | held at `3f2d09a2` | `StaleCatalogSimulationTest`. |
-| P107 | The same rows from both. | **broken** at `3f2d09a2` | A query that writes `schema.old_name.column` fails after a rename. Otherwise: `StoredQueriesTest`, `BackupTest`. |
+| P107 | The same rows from both. | held at `4ad3b668` | `StoredQueriesTest`, `BackupTest`. |
+| P108 | The times at which each was granted and let go. | not checked | `StaleCatalogSimulationTest` and `ActivityTest` try it. The checker has no such request yet. |
+| P109 | What each role's `pg_stat_activity` shows. | held at `4ad3b668` | `ActivityTest`. |
+| P110 | No answer of the earlier definition follows its replacement. | held at `4ad3b668` | `RenamingSimulationTest`. |
+| P111 | No error and no new start among their answers. | held at `4ad3b668` | `RenamingSimulationTest`, `ToolsTest`. |
+| P112 | The same rows as a scan, and as PostgreSQL. | held at `4ad3b668` | `AccessPathsTest`, `ReadPathsTest`, `ViewFilesTest`, and the probes of access paths and plans. |
 
 ## The runs
 
