@@ -41,3 +41,36 @@ only grows keeps two values for `min` and `max`. The rest spills as on a worker,
 
 A lookup join is not an operator. Inputs are opened one after another, and a short one's values become an `IN` list for those that it is joined to. That serves views and replicas alike. A condition with a parameter is
 dropped from the plan once the scan has it, so the operators are compiled once for a prepared statement, and run on the loop if the input is small.
+
+A long scan of a built-in table goes to a replica. The first version sent it there whatever the replicas' state, so it waited out their lag where the primary would have answered. It now first asks a replica for no rows at the head, and
+stays at the primary if that takes over 300 ms. The first limit on spilling state was too near its room: a table that is flushing into the next can't move, so 400,000 rows under `NOT EXISTS` gave `54000`.
+
+## Figures
+
+One run at `9d5a9265` on 32 cores, with 45 GB planned. A TPC-H cluster and a PostgreSQL source ran beside it, which doubled or tripled PostgreSQL's own times, so only the ratios say much. `bench/serving.py --seconds 3`, 5 million rows, 4 clients, CPU ms for a read:
+
+| read | Freshet | PostgreSQL | ratio |
+| --- | --- | --- | --- |
+| one row by key, while the indexes were being built and the code compiled | 1.71 | 0.11 | 16 |
+| ten by key; two by `IN` | 0.37; 0.38 | 0.12; 0.12 | 3.2; 3.3 |
+| a range of 100 | 0.65 | 0.43 | 1.5 |
+| first page; filtered; next; next by a row comparison | 0.62; 0.44; 0.33; 0.38 | 0.15; 0.21; 0.21; 0.23 | 4.2; 2.1; 1.6; 1.6 |
+| a page at offset 1,000 | 1.02 | 1.17 | 0.9 |
+| one row joined to another view | 1.35 | 0.11 | 13 |
+| `max` | 0.22 | 0.08 | 2.7 |
+| the sum of a region; groups of all | 52; 719 | 77; 987 | 0.7; 0.7 |
+| `count(*)` | 0.18 | 898 | 0.0002 |
+
+The geometric mean is 1.2, and 2.4 without `count(*)`, which is now a stored total. An earlier run at a load of 100 had 0.20 to 0.21 ms for the reads by key. From 256 clients a point read took 0.09 ms, at 40,000 and 52,000 a second, and in that earlier
+run 0.09 and 0.07 ms, at 36,000 and 58,000.
+
+TPC-H's queries 1 to 17 at scale 1 answered rightly as plain `SELECT`s, in 0.7 to 11 s and at 2.4 to 23 times PostgreSQL's CPU. The run was cut off before the last five. Every query of `lineitem` took 6 s or more, which we take to be one thread of a replica reading 6 million spilled rows.
+
+One row of a followed table of 20 million took 265 ms. The cluster was still busy after the copy, at over a core, which hid the read's own CPU time: 93 ms a read is all of it divided by the reads. We did not find where the time goes. A filter on that table took 24 s.
+
+## What is left
+
+- **A read by key from few clients** wakes a thread four times: the client's loop and the mirror's, before and after the store's confirmation. System calls were over a third of the samples of `max`. Each client loop could ask the leader for the view's version itself, and
+  read a published list of runs if that is new enough. That halves the wake-ups, and takes reads off the mirror's one thread, which at 0.012 ms a read stops near 80,000 a second. It is not built.
+- **A join of views** takes a fresh moment from the controller, as the manual promises. That is most of its 5.6 ms.
+- **A replica scans on one thread,** and finds a partitioned PostgreSQL table's rows only by a scan.
