@@ -3,11 +3,9 @@ package io.freshet.plan;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +42,7 @@ public final class Twins {
                         || catalog.viewOfRelation(made)
                                 .filter(view -> isAlike(old, view))
                                 .isPresent())
-                && dependentsOf(made).isEmpty();
+                && Dependents.of(made, catalog).isEmpty();
     }
 
     public boolean isAlike(long old, InlinedDef made) {
@@ -106,27 +104,10 @@ public final class Twins {
                                 new CatalogChange.Rename(made, aside.schema(), aside.name())),
                         pass(made, old),
                         pass(old, made),
-                        dependentsOf(old).stream()
+                        Dependents.of(old, catalog).stream()
                                 .map(id -> new CatalogChange.SetProperty(new Property.Spared(id, made))))
                 .flatMap(changes -> changes)
                 .toList();
-    }
-
-    /** The views and functions that use a view, at any depth. */
-    private Set<Long> dependentsOf(long relation) {
-        Set<Long> found = new LinkedHashSet<>(List.of(relation));
-        for (int known = 0; known < found.size(); ) {
-            known = found.size();
-            catalog.definitions()
-                    .filter(view -> view.words().inlined().anyMatch(found::contains)
-                            || view.meanings().stream().anyMatch(input -> found.contains(input.relation())))
-                    .forEach(view -> found.add(view.relation()));
-            catalog.inlined().stream()
-                    .filter(each -> each.query().inputs().anyMatch(found::contains))
-                    .forEach(each -> found.add(each.id()));
-        }
-        found.remove(relation);
-        return found;
     }
 
     private Stream<IndexDef> indexesOf(long view) {

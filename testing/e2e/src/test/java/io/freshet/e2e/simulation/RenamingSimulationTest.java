@@ -157,6 +157,16 @@ class RenamingSimulationTest {
     }
 
     @Test
+    void aPlainViewMayNotReadAViewThatIsComingToReadIt() {
+        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
+        two.query("CREATE OR REPLACE MATERIALIZED VIEW next AS TABLE plain", _ -> {});
+        sim.runUntil(() -> !gateways.catalog().replacements().drafts().isEmpty());
+
+        assertThat(one.run("CREATE OR REPLACE VIEW plain AS TABLE next").state())
+                .isEqualTo("42P17");
+    }
+
+    @Test
     void aViewMayBeRenamedWhileItIsReplaced() {
         sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
         List<SqlClient.Answer> replaced = new ArrayList<>();
