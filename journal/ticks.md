@@ -73,3 +73,27 @@ Loops now count all the time in which they have work. Offered 120,000 commits a 
 
 **Flat delivery is not worth building.** Outside the kernel, delivery took 0.3 cores on a calm machine, and half of that is encoding. We tried the cheap half of the idea: touching the objects of 16 feeds together, so
 that their cache misses overlap. With it one gateway took 0.597 cores, and its twin without it 0.607. It was not kept.
+
+That had a price on a host that was itself short of cores. There the commit loops took 2.3 cores at the usual rate, from 1.6, and woke 5,300 times a second, from 2,000. Our reading is that any one pause
+added a loop, and kept it.
+
+**Reads still did not keep to their tick**: their median was 2 ms. A read counted its wait for the mirror as its own turn, and yielded with a timer, before which a loop must look at its sockets.
+`a18427b4` mends that, and hands a tick's reads to the mirror together. The stores' loops then woke 3,900 times a second, from 4,600 to 5,400. The host was too busy to show a gain in cores.
+
+## Where it stands
+
+Full Lumen on 32 virtual EPYC cores, one short run each. The host matters more than any change here: the driver, which does the same work each time, took 3.2 to 4.6 cores.
+
+| build | host | cores: nodes, driver | of those, workers | freshness, commit and read p99, ms | GiB |
+| --- | --- | --- | --- | --- | --- |
+| `24e90e26` | busy | 15.6, 3.6 | 3.7 | 298, 162, 267 | 32.5 |
+| `0f533f9c` | busy | 15.5, 3.6 | 5.5 | 148, 102, 54 | 26.9 |
+| `ed12794b`, with paced marking and busy loops | slow | 18.9, 4.6 | 6.0 | 140, 113, 69 | 28.1 |
+| the same | calm | 12.3, 3.4 | 3.8 | 76, 27, 19 | 29.2 |
+| the same, on 8 slices | calm | 10.9, 3.2 | 2.9 | 70, 24, 18 | 28.7 |
+| `a18427b4` | busy | 15.6, 3.7 | 3.8 | 386, 270, 222 | 24.0 |
+
+On the busy host `a18427b4` took 11.9 cores at half the rate and 11.7 for Chorus, and reached 63,000 commits a second. Half the rate can't reach 6 cores in this design: delivery, reads and rounds cost the same at any rate.
+The compilers still take 1 to 2 cores half a minute into the load, and had used 310 CPU-seconds by 40 s. Less inlining for voters is the next thing to try.
+
+One client alone, by `pgbench`: a commit took 2.3 ms at `0f533f9c` and 2.6 at `24e90e26`, and a read 0.7 and 0.8.
