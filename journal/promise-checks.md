@@ -200,7 +200,7 @@ Most of these rest on the project's own tests, which the evidence names.
 | P104 | No answer of the earlier view follows one of the later. | held at `3f2d09a2` | `RenamingSimulationTest`. |
 | P105 | `40001` otherwise. | held at `3f2d09a2` | `ReplacementsSimulationTest`. |
 | P106 | A warning, or no later use of the right. | held at `3f2d09a2` | `StaleCatalogSimulationTest`. |
-| P107 | The same rows from both. | **broken** at `44b5f33e` | [Two replacements can make a cycle](../bugs/promise/two-replacements-make-a-cycle-through-a-plain-view.py). Otherwise: `StoredQueriesTest`, `BackupTest`. |
+| P107 | The same rows from both. | held at `2ee9806f` | [Two replacements that would make a cycle](../bugs/promise/two-replacements-make-a-cycle-through-a-plain-view.py), `StoredQueriesTest`, `BackupTest`. |
 | P108 | The times at which each was granted and let go. | not checked | `StaleCatalogSimulationTest` and `ActivityTest` try it. The checker has no such request yet. |
 | P109 | What each role's `pg_stat_activity` shows. | held at `4ad3b668` | `ActivityTest`. |
 | P110 | No answer of the earlier definition follows its replacement. | held at `4ad3b668` | `RenamingSimulationTest`. |
