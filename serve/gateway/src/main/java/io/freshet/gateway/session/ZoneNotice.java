@@ -55,10 +55,14 @@ record ZoneNotice(Session session, Job job, CachedStatement statement) {
         return Futures.attempt(() -> session.server
                         .statements()
                         .plan(job, statement, session.transactions.current(), SessionZones.spelling(zone)))
-                .thenApply(there -> viewOf(there.prepared().statement()).map(ViewDef::plan))
-                .exceptionally(_ -> Optional.empty())
-                .thenApply(there -> {
-                    if (!there.equals(Optional.of(view.plan()))) {
+                // The catalog may have moved on since the first planning, so the scans are left out.
+                .thenApply(there -> viewOf(there.prepared().statement())
+                        .filter(other -> !expressionsOf(other.plan()).equals(expressionsOf(view.plan())))
+                        .isPresent())
+                .exceptionally(failure -> Futures.cause(failure) instanceof SqlException refusal
+                        && refusal.state().isDataException())
+                .thenApply(differs -> {
+                    if (differs) {
                         session.notice("materialized view " + view.name()
                                 + " uses this session's time zone, UTC, but the database of source " + source.name()
                                 + " is in " + zone + ". For that one's days and hours, first run SET TimeZone = '"
@@ -88,13 +92,16 @@ record ZoneNotice(Session session, Job job, CachedStatement statement) {
     }
 
     private static boolean mayDependOnZone(Plan plan) {
-        List<Expr> own = new ArrayList<>();
+        return expressionsOf(plan).stream().anyMatch(ZoneNotice::mayDependOnZone);
+    }
+
+    private static List<Expr> expressionsOf(Plan plan) {
+        List<Expr> all = new ArrayList<>();
         Plan _ = plan.mapExpressions(each -> {
-            own.add(each);
+            all.add(each);
             return each;
         });
-        return own.stream().anyMatch(ZoneNotice::mayDependOnZone)
-                || plan.inputs().stream().anyMatch(ZoneNotice::mayDependOnZone);
+        return all;
     }
 
     /** A literal has been read in the session's zone, unless it named one. */
