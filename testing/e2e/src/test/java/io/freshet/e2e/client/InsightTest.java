@@ -82,7 +82,10 @@ class InsightTest {
                 .contains(sql("\"@v_region_n_idx\" btree (region, n DESC NULLS LAST)"));
         assertThat(value("CREATE INDEX @v ON @v (n)")).isEqualTo("ERROR 42P07");
         assertThat(value("CREATE INDEX ON @v (nothing)")).isEqualTo("ERROR 42703");
-        assertThat(value("CREATE INDEX ON @t (n)")).isEqualTo("ERROR 0A000");
+        assertThat(value("CREATE INDEX ON @t (nothing)")).isEqualTo("ERROR 42703");
+        run("CREATE INDEX @v_listed ON @t (n)");
+        assertThat(value("SELECT count(*) FROM pg_indexes WHERE indexname = '@v_listed'"))
+                .isEqualTo("1");
 
         run("DROP INDEX @v_region_n_idx");
         assertThat(value("SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' AND tablename = '@v'"))
