@@ -83,7 +83,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P37 | From each acknowledgement to the first frontier that holds it. | **broken** at `d5e79b1b` | Open: [big-update-puts-a-postgres-source-behind](../bugs/timed/big-update-puts-a-postgres-source-behind.py). Stalls of the disk put views 5 s behind in [the benchmark](../docs/benchmark.md#figures). |
+| P37 | From each acknowledgement to the first frontier that holds it. | **broken** at `d5e79b1b` | Open: [big-update-puts-a-postgres-source-behind](../bugs/timed/big-update-puts-a-postgres-source-behind.py). With built-in sources it held in [the benchmark](../docs/benchmark.md#figures) at `32bb01bb`. |
 | P38 | The same, from the blow until the cluster is whole. | held at `768a6029` | `FRESH` in one run of ten faults at full load: 1.76 s at worst. On a small, busy machine, a fault just after a row of many megabytes cost up to 2.2 s. |
 | P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
 | P40 | The same, during `freshet restart`. | held at `38105ffe` | 1.0 s at worst in three runs of [the benchmark](bugs/rolling-restart-puts-views-behind.md). |

@@ -50,7 +50,20 @@ One run each at full size, of a build between `b6cac0e8` and `30dc6b4b`:
 ## The disk stalls
 
 In all three final runs, syncs stalled for 0.3 to 4.3 s, from about 43 s after the load began. There was no election. The release had no such stall in its measured time.
-It was [the workers' checkpoints](checkpoint-traffic.md), which the kernel wrote out gigabytes at a time.
+It was [the workers' checkpoints](checkpoint-traffic.md), which the kernel wrote out gigabytes at a time. The runs, of 25 s each:
+
+| | `d5e79b1b` | `24e90e26` |
+| --- | --- | --- |
+| commits a second | 39,862, 32,658, 37,279 | 40,065, 39,993, 39,991 |
+| freshness p50, ms | 43, 42, 41 | 44, 41, 41 |
+| freshness p99, ms | 489, 1,216, 436 | 83, 73, 73 |
+| worst freshness, ms | 642, 4,832, 5,000 | 206, 214, 147 |
+| commit p50, ms | 11, 12, 12 | 7, 6, 6 |
+| commit p99, ms | 1,174, 5,570, 5,537 | 22, 15, 14 |
+| read p99, ms | 23, 18, 17 | 19, 16, 14 |
+| fill, s | 22, 22, 22 | 25, 21, 21 |
+| cores, all nodes | 13.0, 11.5, 12.5 | 16.9, 16.2, 15.8 |
+| memory, GiB | 29.2, 29.0, 27.6 | 35.1, 36.8, 36.4 |
 
 ## A second look
 
