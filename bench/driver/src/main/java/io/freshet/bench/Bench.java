@@ -18,6 +18,7 @@ import io.freshet.bench.verify.Sample;
 import io.freshet.core.Frontier;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -36,6 +37,8 @@ public final class Bench {
      * @param checkEvery the oracle recomputes one sample in this many
      * @param writeThrough the gateways that take the commits, or none for all of them
      * @param readThrough the gateways that take the subscribers and reads, or none for all the others
+     * @param relays those that hold the clients' sockets, or none if this process does
+     * @param losing the hosts that somebody else will take away during the run
      */
     public record Options(
             Scenario scenario,
@@ -45,7 +48,9 @@ public final class Bench {
             Duration replayLag,
             int checkEvery,
             List<String> writeThrough,
-            List<String> readThrough) {}
+            List<String> readThrough,
+            List<InetSocketAddress> relays,
+            List<String> losing) {}
 
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
@@ -66,6 +71,7 @@ public final class Bench {
         this.out = out;
         this.gateways = options.scenario()
                 .route(cluster, options.writeThrough(), options.readThrough())
+                .losing(options.losing())
                 .writingTo(primaries);
         this.random = new SplittableRandom(options.load().seed());
     }
@@ -73,7 +79,7 @@ public final class Bench {
     /** Runs on an empty cluster. {@code beforeRecomputing} may stop it, to leave the oracle the machine's memory. */
     public Report run(Path scratch, Runnable beforeRecomputing) throws IOException, SQLException {
         History history = new History(scratch);
-        Lumen lumen = Lumen.prepare(gateways, options.load(), history, out);
+        Lumen lumen = Lumen.prepare(gateways, options.relays(), options.load(), history, false, out);
         Timeline timeline;
         Primaries primaries = gateways.primaries();
         try (lumen;

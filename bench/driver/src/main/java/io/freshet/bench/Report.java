@@ -48,6 +48,9 @@ public final class Report {
         figure(
                 "commit_send_delay_p99_ms",
                 measured("commit_send_delay", meters.sendDelay().takeTotal()).p99());
+        if (!options.relays().isEmpty()) {
+            addPercentiles("relay_round_trip", meters.relayRoundTrips().takeTotal());
+        }
         figure("commit_retries", lumen.writers().retries());
         figure("commit_unknown_outcomes", lumen.writers().unknownOutcomes());
         figure("reads_per_s", meters.reads().perSecond());

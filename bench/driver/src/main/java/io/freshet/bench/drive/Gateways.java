@@ -2,23 +2,31 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Source;
 import io.freshet.bench.wire.Endpoint;
+import io.freshet.bench.wire.Relays;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Which gateways the clients use. */
 public final class Gateways {
+    /** After this, a subscriber leaves a gateway whose machine is gone. */
+    public static final Duration SILENCE = Duration.ofMillis(1500);
+
     private final List<Endpoint> shared;
     private final Map<Source, List<Endpoint>> dedicated;
     private final @Nullable Duration silence;
     private final @Nullable Primaries primaries;
-    private final Set<Endpoint> failed = ConcurrentHashMap.newKeySet();
+
+    /** By address. */
+    private final Set<String> failed;
 
     /** Everyone uses the shared gateways, except the writers of a source that has some dedicated to it. */
     public Gateways(List<Endpoint> shared, Map<Source, List<Endpoint>> dedicated) {
@@ -27,14 +35,16 @@ public final class Gateways {
 
     /** The same, and subscribers leave a gateway that has been silent for this long. */
     public Gateways(List<Endpoint> shared, Map<Source, List<Endpoint>> dedicated, @Nullable Duration silence) {
-        this(shared, dedicated, silence, null);
+        this(shared, dedicated, silence, null, ConcurrentHashMap.newKeySet());
     }
 
     private Gateways(
             List<Endpoint> shared,
             Map<Source, List<Endpoint>> dedicated,
             @Nullable Duration silence,
-            @Nullable Primaries primaries) {
+            @Nullable Primaries primaries,
+            Set<String> failed) {
+        this.failed = failed;
         this.primaries = primaries;
         this.silence = silence;
         this.shared = List.copyOf(shared);
@@ -43,7 +53,22 @@ public final class Gateways {
 
     /** These gateways for the readers, and PostgreSQL for the writers if {@code theirs} is not null. */
     public Gateways writingTo(@Nullable Primaries theirs) {
-        return new Gateways(shared, dedicated, silence, theirs);
+        return new Gateways(shared, dedicated, silence, theirs, failed);
+    }
+
+    /** The same gateways, reached through relays. */
+    public Gateways through(Relays relays) {
+        UnaryOperator<List<Endpoint>> relayed = direct ->
+                direct.stream().map(gateway -> gateway.through(relays)).toList();
+        Map<Source, List<Endpoint>> forWriters = new HashMap<>(dedicated);
+        forWriters.replaceAll((_, direct) -> relayed.apply(direct));
+        return new Gateways(relayed.apply(shared), forWriters, silence, primaries, failed);
+    }
+
+    /** The same gateways, if somebody else is going to cut off or destroy the machines with these hosts. */
+    public Gateways losing(List<String> hosts) {
+        shared.stream().filter(gateway -> hosts.contains(gateway.host())).forEach(this::aboutToFail);
+        return hosts.isEmpty() ? this : new Gateways(shared, dedicated, SILENCE, primaries, failed);
     }
 
     /** Null if the sources are built in. */
@@ -82,10 +107,10 @@ public final class Gateways {
 
     /** Says that a scenario is about to kill this gateway, so its subscribers' way back is reported apart. */
     public void aboutToFail(Endpoint gateway) {
-        failed.add(gateway);
+        failed.add(gateway.toString());
     }
 
     boolean hasFailed(Endpoint gateway) {
-        return failed.contains(gateway);
+        return failed.contains(gateway.toString());
     }
 }

@@ -23,6 +23,7 @@ public final class Meters {
     private final Latency commits = new Latency(window);
     private final Latency sendDelay = new Latency(window);
     private final Latency reads = new Latency(window);
+    private final Latency relayRoundTrips = new Latency(window);
 
     /** The sources of other copies of the workload are timed by their own drivers. */
     private final Map<String, Acks> acks = new HashMap<>();
@@ -60,6 +61,11 @@ public final class Meters {
     /** The part of a commit's latency that passed before it was sent: the driver's own, or a wait for a connection. */
     public Latency sendDelay() {
         return sendDelay;
+    }
+
+    /** What the driver and its relays add to a request, by their own work and the way between them. */
+    public Latency relayRoundTrips() {
+        return relayRoundTrips;
     }
 
     public Latency reads() {

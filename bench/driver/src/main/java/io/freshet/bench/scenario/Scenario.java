@@ -57,9 +57,6 @@ public enum Scenario {
     /** Some of the other sources' writers use the gateway that a partition takes, so some commits are left in doubt. */
     private static final int CONNECTIONS_FOR_ONE_CUT_OFF = 5;
 
-    /** After this, a subscriber leaves a gateway whose machine is gone. */
-    private static final Duration SILENCE = Duration.ofMillis(1500);
-
     /** How many gateways the cluster needs. A partition takes one more with it. */
     public int gatewayCount() {
         return SHARED_GATEWAYS + (this == PARTITION || this == THREE_FAILURES ? 1 : 0);
@@ -112,7 +109,7 @@ public enum Scenario {
             EnumSet.allOf(Source.class).forEach(source -> dedicated.put(source, mixed));
             dedicated.put(Source.CARRIERS, List.of(cutOff));
         }
-        return new Gateways(List.copyOf(others.values()), dedicated, this == MACHINE_LOSS ? SILENCE : null);
+        return new Gateways(List.copyOf(others.values()), dedicated, this == MACHINE_LOSS ? Gateways.SILENCE : null);
     }
 
     /** How long a run lasts if the user doesn't say. A run never ends before its script does. */

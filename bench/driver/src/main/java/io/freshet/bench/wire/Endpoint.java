@@ -4,9 +4,28 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
-/** Where a server listens for SQL, and who logs in. */
-public record Endpoint(String host, int port, String database, String user, String password) {
+/**
+ * Where a server listens for SQL, and who logs in.
+ *
+ * @param relays those that hold the sockets of timed connections; null if this process does
+ */
+public record Endpoint(
+        String host,
+        int port,
+        String database,
+        String user,
+        String password,
+        @Nullable Relays relays) {
+    public Endpoint(String host, int port, String database, String user, String password) {
+        this(host, port, database, user, password, null);
+    }
+
+    public Endpoint through(Relays others) {
+        return new Endpoint(host, port, database, user, password, others);
+    }
+
     /** A blocking connection, for work that isn't timed. Its values arrive in PostgreSQL's text forms. */
     public Connection connect() throws SQLException {
         Properties properties = new Properties();

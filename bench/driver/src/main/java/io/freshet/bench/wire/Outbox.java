@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** Frames a client's messages, and sends several in one write. */
 final class Outbox {
     private static final int PROTOCOL_3_0 = 3 << 16;
-    private static final int SSL_REQUEST = 80877103;
 
     private final Channel channel;
     private @Nullable ByteBuf buffer;
@@ -17,11 +16,6 @@ final class Outbox {
 
     Outbox(Channel channel) {
         this.channel = channel;
-    }
-
-    Outbox askForTls() {
-        buffer().writeInt(2 * Integer.BYTES).writeInt(SSL_REQUEST);
-        return this;
     }
 
     void startup(String user, String database) {

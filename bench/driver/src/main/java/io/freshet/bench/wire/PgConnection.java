@@ -2,17 +2,11 @@ package io.freshet.bench.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
@@ -52,11 +46,8 @@ public final class PgConnection {
 
     private static final int HEADER_BYTES = 5;
 
-    /** A machine that loses power closes nothing, and by default a request to it would be waited for two hours. */
-    private static final int KEEP_ALIVE_SECONDS = 10;
-
-    private final Channel channel = Loops.newChannel();
-    private final Outbox out = new Outbox(channel);
+    private final Channel channel;
+    private final Outbox out;
     private final Endpoint endpoint;
     private final Listener listener;
     private final Map<String, String> parameters = new HashMap<>();
@@ -68,24 +59,27 @@ public final class PgConnection {
     private int statementCount;
     private @Nullable ServerError error;
 
-    private PgConnection(Endpoint endpoint, Listener listener) {
+    private PgConnection(Channel channel, Endpoint endpoint, Listener listener) {
+        this.channel = channel;
+        this.out = new Outbox(channel);
         this.endpoint = endpoint;
         this.listener = listener;
         this.scram = new Scram(endpoint.password());
     }
 
+    /** Call it on the loop. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failure to connect closes the channel.
     public static PgConnection open(EventLoop loop, Endpoint endpoint, Listener listener) {
-        PgConnection connection = new PgConnection(endpoint, listener);
-        ChannelFactory<Channel> itsChannel = () -> connection.channel;
-        new Bootstrap()
-                .group(loop)
-                .channelFactory(itsChannel)
-                .option(ChannelOption.SO_KEEPALIVE, true)
-                .option(Loops.keepAliveIdleOption(), KEEP_ALIVE_SECONDS)
-                .handler(connection.new Inbox())
-                .connect(endpoint.host(), endpoint.port());
-        connection.channel.closeFuture().addListener(_ -> Loops.later(loop, 0, connection::closed));
+        Relays relays = endpoint.relays();
+        Channel channel = relays == null ? Loops.newChannel() : relays.newChannel(loop, endpoint);
+        PgConnection connection = new PgConnection(channel, endpoint, listener);
+        if (relays == null) {
+            ServerSockets.connect(channel, loop, endpoint.host(), endpoint.port(), connection.new Inbox());
+        } else {
+            channel.pipeline().addLast(connection.new Inbox());
+            loop.register(channel);
+        }
+        channel.closeFuture().addListener(_ -> Loops.later(loop, 0, connection::closed));
         return connection;
     }
 
@@ -206,35 +200,9 @@ public final class PgConnection {
         return text;
     }
 
-    /** Made on first use. It takes any certificate: the cluster is the benchmark's own, and only the cost matters. */
-    private static final class Tls {
-        static final SslContext CONTEXT = create();
-
-        private static SslContext create() {
-            try {
-                return SslContextBuilder.forClient()
-                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                        .endpointIdentificationAlgorithm(null)
-                        .build();
-            } catch (SSLException e) {
-                throw new IllegalStateException("every JDK has TLS", e);
-            }
-        }
-    }
-
     private final class Inbox extends ByteToMessageDecoder {
-        private boolean hasStarted;
-
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            out.askForTls().flush();
-        }
-
-        private void start(boolean withTls) {
-            if (withTls) {
-                channel.pipeline().addFirst(Tls.CONTEXT.newHandler(channel.alloc()));
-            }
-            hasStarted = true;
             out.startup(endpoint.user(), endpoint.database());
             out.flush();
         }
@@ -243,9 +211,7 @@ public final class PgConnection {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
                 throws GeneralSecurityException {
-            if (!hasStarted) {
-                start(in.readByte() == 'S');
-            }
+
             int limit = in.writerIndex();
             while (in.readableBytes() >= HEADER_BYTES) {
                 int start = in.readerIndex();

@@ -9,6 +9,7 @@ import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.scenario.Scenario;
+import io.freshet.bench.wire.Relay;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.BenchCluster;
 import io.freshet.cli.cluster.Layout;
@@ -20,12 +21,15 @@ import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Phaser;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -113,6 +117,21 @@ final class BenchCommand extends LumenCommand {
             description = "With --on: subscribe and read only through these gateways.")
     private List<String> readThrough = List.of();
 
+    @Option(
+            names = "--relays",
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "Spread the clients' sockets over these machines, which run freshet bench-relay.")
+    private List<String> relays = List.of();
+
+    @Option(
+            names = "--losing",
+            split = ",",
+            paramLabel = "HOST",
+            description =
+                    "You will cut off these machines during the run. Their gateways' subscribers are timed apart.")
+    private List<String> losing = List.of();
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
@@ -155,6 +174,7 @@ final class BenchCommand extends LumenCommand {
         require(
                 !postgres.isUsed() || (scenario == Scenario.STEADY && copies == 1),
                 "PostgreSQL sources need the steady scenario and one copy");
+        require(on != null || (relays.isEmpty() && losing.isEmpty()), "--relays and --losing need --on");
         Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");
@@ -164,8 +184,25 @@ final class BenchCommand extends LumenCommand {
                 .filter(number -> onlyCopy == null || onlyCopy == number)
                 .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))
                 .map(load -> new Bench.Options(
-                        scenario, load, Duration.ofSeconds(warmUp), length, lag, checkEvery, writeThrough, readThrough))
+                        scenario,
+                        load,
+                        Duration.ofSeconds(warmUp),
+                        length,
+                        lag,
+                        checkEvery,
+                        writeThrough,
+                        readThrough,
+                        relays.stream().map(BenchCommand::relayAddress).toList(),
+                        losing))
                 .toList();
+    }
+
+    private static InetSocketAddress relayAddress(String relay) {
+        Matcher address = Pattern.compile("([^:]+)(?::(\\d{1,5}))?").matcher(relay);
+        require(address.matches(), "--relays takes HOST or HOST:PORT, not " + relay);
+        int port = address.group(2) == null ? Relay.USUAL_PORT : Integer.parseInt(address.group(2));
+        require(port <= 65_535, "there is no port " + port);
+        return InetSocketAddress.createUnresolved(address.group(1), port);
     }
 
     /** The built-in sources that the cluster needs. */

@@ -46,6 +46,7 @@ import picocli.CommandLine.TypeConversionException;
             ReplaceCommand.class,
             GoOnCommand.class,
             BenchCommand.class,
+            RelayCommand.class,
             RoutesCommand.class,
             ScaleOutCommand.class,
             FaultCommand.class,

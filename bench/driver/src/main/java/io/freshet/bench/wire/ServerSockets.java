@@ -1,0 +1,79 @@
+package io.freshet.bench.wire;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import javax.net.ssl.SSLException;
+
+/** Connects sockets to servers of PostgreSQL's protocol, with TLS wherever it is offered. */
+final class ServerSockets {
+    /** A machine that loses power closes nothing, and by default a request to it would be waited for two hours. */
+    private static final int KEEP_ALIVE_SECONDS = 10;
+
+    private static final int SSL_REQUEST = 80877103;
+
+    private ServerSockets() {}
+
+    /** The handler finds the channel active once a startup message may be sent. A failure to connect closes it. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    static void connect(Channel socket, EventLoop loop, String host, int port, ChannelHandler handler) {
+        ChannelFactory<Channel> itsChannel = () -> socket;
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .channelFactory(itsChannel)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(Loops.keepAliveIdleOption(), KEEP_ALIVE_SECONDS);
+        if (Epoll.isAvailable()) {
+            bootstrap
+                    .option(EpollChannelOption.TCP_KEEPINTVL, 1)
+                    .option(EpollChannelOption.TCP_USER_TIMEOUT, 1500 * KEEP_ALIVE_SECONDS);
+        }
+        socket.pipeline().addLast(new TlsOffer());
+        bootstrap.handler(handler).connect(host, port);
+    }
+
+    private static final class TlsOffer extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+        public void channelActive(ChannelHandlerContext context) {
+            context.writeAndFlush(
+                    context.alloc().ioBuffer().writeInt(2 * Integer.BYTES).writeInt(SSL_REQUEST),
+                    context.voidPromise());
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+            if (answer.readByte() == 'S') {
+                context.pipeline().addFirst(Tls.CONTEXT.newHandler(context.alloc()));
+            }
+            context.fireChannelActive().pipeline().remove(this);
+        }
+    }
+
+    /** Made on first use. It takes any certificate: the cluster is the benchmark's own, and only the cost matters. */
+    private static final class Tls {
+        static final SslContext CONTEXT = create();
+
+        private static SslContext create() {
+            try {
+                return SslContextBuilder.forClient()
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                        .endpointIdentificationAlgorithm(null)
+                        .build();
+            } catch (SSLException e) {
+                throw new IllegalStateException("every JDK has TLS", e);
+            }
+        }
+    }
+}
