@@ -137,12 +137,18 @@ public final class AdminClient {
     /** From now on the named nodes reach each other and no other node, on top of any earlier cut. */
     public void isolate(List<String> nodes) throws IOException {
         nodes.forEach(env.config()::node);
-        spread(new Cuts(0, List.of(new Cuts.Island(env.wallMicros(), nodes))));
+        spread(new Faults(0, List.of(new Faults.Island(env.wallMicros(), nodes)), List.of()));
     }
 
-    /** Ends every cut. */
+    /** From now on the named nodes have so much of the ailment, even if they restart. */
+    public void sicken(List<String> nodes, Ailment ailment, int amount) throws IOException {
+        nodes.forEach(env.config()::node);
+        spread(new Faults(0, List.of(), List.of(new Faults.Sickness(env.wallMicros(), nodes, ailment, amount))));
+    }
+
+    /** Ends every cut and every ailment. */
     public void heal() throws IOException {
-        spread(new Cuts(env.wallMicros(), List.of()));
+        spread(new Faults(env.wallMicros(), List.of(), List.of()));
     }
 
     /** Makes a replica replay this much late. Zero ends the fault. */
@@ -164,8 +170,8 @@ public final class AdminClient {
         requireObeyed(ask(nodes, request, ORDER_TIMEOUT), String.join(", ", nodes));
     }
 
-    private void spread(Cuts cuts) throws IOException {
-        requireObeyed(ask(allNodes(), new AdminMessages.MergeCuts(cuts), ORDER_TIMEOUT), "the cluster");
+    private void spread(Faults faults) throws IOException {
+        requireObeyed(ask(allNodes(), new AdminMessages.MergeFaults(faults), ORDER_TIMEOUT), "the cluster");
     }
 
     private static void requireObeyed(Map<String, Outcome<Reply>> outcomes, String whom) throws IOException {

@@ -36,7 +36,7 @@ final class AdminMessages {
     sealed interface Fault extends Request {}
 
     @Tag(5)
-    record MergeCuts(Cuts cuts) implements Fault {}
+    record MergeFaults(Faults faults) implements Fault {}
 
     @Tag(6)
     record SetReplayLag(long millis) implements Fault {}
@@ -58,7 +58,7 @@ final class AdminMessages {
     record Status(long pid, NodeStatus status, @Nullable Integer format) implements Reply {}
 
     @Tag(2)
-    record KnownCuts(Cuts cuts) implements Reply {}
+    record KnownFaults(Faults faults) implements Reply {}
 
     @Tag(3)
     record Counted(Readings readings) implements Reply {}

@@ -39,8 +39,8 @@ public final class AdminService {
 
     /** What the admin protocol can change about a node's process. */
     public interface Controls {
-        /** Stalls the links that cross these cuts, and lets the others go on. */
-        void setCuts(Cuts cuts);
+        /** Stalls the links that cross these cuts, lets the others go on, and starts or ends ailments. */
+        void setFaults(Faults faults);
 
         /** Stops the process as SIGSTOP does. After that many seconds it goes on, or is killed. */
         void pause(int seconds, boolean thenDie);
@@ -60,7 +60,7 @@ public final class AdminService {
     private @Nullable Node node;
     private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
     private List<Vitals.Meter> lastMeters = List.of();
-    private Cuts cuts = Cuts.NONE;
+    private Faults faults = Faults.NONE;
     private Timer gossip = () -> {};
 
     /** Serves on {@code env} for the node that will run on {@code nodeLoop}. */
@@ -105,9 +105,9 @@ public final class AdminService {
                     int clients = node == null ? 0 : node.keepClients(most);
                     env.execute(() -> responder.accept(new AdminMessages.Clients(clients)));
                 });
-            case AdminMessages.MergeCuts merge -> {
-                learn(merge.cuts());
-                responder.accept(new AdminMessages.KnownCuts(cuts));
+            case AdminMessages.MergeFaults merge -> {
+                learn(merge.faults());
+                responder.accept(new AdminMessages.KnownFaults(faults));
             }
         }
     }
@@ -172,22 +172,20 @@ public final class AdminService {
         });
     }
 
-    private void learn(Cuts news) {
-        Cuts before = cuts;
-        cuts = cuts.merge(news);
-        if (!cuts.islands().equals(before.islands())) {
-            LOG.info(
-                    "Injected partitions: {}",
-                    cuts.islands().stream().map(Cuts.Island::nodes).toList());
-            controls.setCuts(cuts);
+    private void learn(Faults news) {
+        Faults before = faults;
+        faults = faults.merge(news);
+        if (!faults.all().equals(before.all())) {
+            LOG.info("Injected faults: {}", faults.all());
+            controls.setFaults(faults);
             gossip.cancel();
-            if (!cuts.islands().isEmpty()) {
+            if (!faults.all().isEmpty()) {
                 gossip = env.every(GOSSIP_PERIOD, this::compareNotes);
             }
         }
     }
 
-    // While there is a cut, nodes compare notes, so that one which slept through the healing does not stay cut off.
+    // While there is a fault, nodes compare notes, so that one which slept through the healing does not keep it.
     private void compareNotes() {
         List<NodeSpec> nodes = env.config().nodes();
         // Each talk is a new link, so a big cluster holds about as many in all as a small one.
@@ -196,10 +194,10 @@ public final class AdminService {
         }
         String other = nodes.get(env.random().nextInt(nodes.size())).name();
         CallClient<Request, Reply> client = new CallClient<>(env, other, AdminMessages.PROTOCOL);
-        client.call(new AdminMessages.MergeCuts(cuts), GOSSIP_TIMEOUT, outcome -> {
+        client.call(new AdminMessages.MergeFaults(faults), GOSSIP_TIMEOUT, outcome -> {
             client.close();
-            if (outcome instanceof Outcome.Done(AdminMessages.KnownCuts known)) {
-                learn(known.cuts());
+            if (outcome instanceof Outcome.Done(AdminMessages.KnownFaults known)) {
+                learn(known.faults());
             }
         });
     }

@@ -51,6 +51,7 @@ final class FolderDisk implements Disk {
     private final RocksMaps maps;
     private final AtomicLong scratchFiles = new AtomicLong();
     private volatile long clearedBytes;
+    private volatile long injectedSyncMillis;
 
     FolderDisk(Path root) {
         this(root, _ -> {});
@@ -73,8 +74,9 @@ final class FolderDisk implements Disk {
             FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
             if (isNew) {
                 Durably.syncWithName(file);
+                awaitSlowSync();
             }
-            return new OpenFile(file, channel);
+            return new OpenFile(file, channel, this::awaitSlowSync);
         });
     }
 
@@ -205,8 +207,26 @@ final class FolderDisk implements Disk {
         maps.clear();
     }
 
-    private static void syncFolderOf(Path file) throws IOException {
+    /** Injects a slow disk. 0 ends the fault. */
+    void slowSyncsBy(long millis) {
+        injectedSyncMillis = millis;
+    }
+
+    private void awaitSlowSync() throws IOException {
+        long millis = injectedSyncMillis;
+        if (millis > 0) {
+            try {
+                Thread.sleep(millis);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IOException(e);
+            }
+        }
+    }
+
+    private void syncFolderOf(Path file) throws IOException {
         Durably.sync(parentOf(file));
+        awaitSlowSync();
     }
 
     private static Path parentOf(Path path) {
@@ -235,7 +255,7 @@ final class FolderDisk implements Disk {
         });
     }
 
-    private record OpenFile(Path path, FileChannel channel) implements DiskFile {
+    private record OpenFile(Path path, FileChannel channel, Action afterSync) implements DiskFile {
         @Override
         public long size() {
             return query("measure", path, channel::size);
@@ -282,7 +302,10 @@ final class FolderDisk implements Disk {
 
         @Override
         public void sync() {
-            perform("sync", path, () -> channel.force(false));
+            perform("sync", path, () -> {
+                channel.force(false);
+                afterSync.run();
+            });
         }
 
         @Override

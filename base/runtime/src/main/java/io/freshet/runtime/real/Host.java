@@ -2,11 +2,11 @@ package io.freshet.runtime.real;
 
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.AdminService;
-import io.freshet.runtime.admin.Cuts;
+import io.freshet.runtime.admin.Ailment;
+import io.freshet.runtime.admin.Faults;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
-import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -35,7 +35,7 @@ final class Host implements AdminService.Controls {
 
     final CurrentConfig current;
     final NodeSpec self;
-    final Disk disk;
+    final FolderDisk disk;
     final LinkEncryption encryption;
     final CompositeMeterRegistry metrics = new CompositeMeterRegistry();
     final Map<String, Server<?, ?>> servers = new ConcurrentHashMap<>();
@@ -47,10 +47,11 @@ final class Host implements AdminService.Controls {
     private final Consumer<Throwable> onFailure;
     private final Map<String, NodeSpec> addresses = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Integer> freezeSeconds = new AtomicReference<>();
-    private volatile Cuts cuts = Cuts.NONE;
+    private final CpuThrottle throttle = new CpuThrottle();
+    private volatile Faults faults = Faults.NONE;
     private long nextWarningNanos = System.nanoTime();
 
-    Host(ClusterConfig config, NodeSpec self, Disk disk, Consumer<Throwable> onFailure) {
+    Host(ClusterConfig config, NodeSpec self, FolderDisk disk, Consumer<Throwable> onFailure) {
         this.config = config;
         this.self = self;
         this.disk = disk;
@@ -105,7 +106,14 @@ final class Host implements AdminService.Controls {
 
     /** Whether an injected fault separates this node from that one. Tools reach every node regardless. */
     boolean isCutFrom(String peer) {
-        return cuts.separate(self.name(), peer) && addresses.containsKey(peer);
+        return faults.separate(self.name(), peer) && addresses.containsKey(peer);
+    }
+
+    /** How many percent of that node's packets to this one an injected fault takes. Tools lose none. */
+    int lossFrom(String peer) {
+        return addresses.containsKey(peer)
+                ? Math.max(faults.amount(peer, Ailment.PACKET_LOSS), faults.amount(self.name(), Ailment.PACKET_LOSS))
+                : 0;
     }
 
     /** Peers retry many times a second, so refusals are logged only now and then. */
@@ -137,8 +145,10 @@ final class Host implements AdminService.Controls {
     }
 
     @Override
-    public void setCuts(Cuts newCuts) {
-        cuts = newCuts;
-        loops.forEach(loop -> loop.execute(() -> loop.links().applyCuts()));
+    public void setFaults(Faults newFaults) {
+        faults = newFaults;
+        disk.slowSyncsBy(faults.amount(self.name(), Ailment.SLOW_DISK));
+        throttle.set(faults.amount(self.name(), Ailment.SLOW_CPU));
+        loops.forEach(loop -> loop.execute(() -> loop.links().applyFaults()));
     }
 }

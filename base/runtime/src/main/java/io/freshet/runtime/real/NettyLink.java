@@ -40,6 +40,7 @@ final class NettyLink<O, I> implements Link<O> {
     private Listener<I> listener = _ -> {};
     private @Nullable Channel channel;
     private long unsentBytes;
+    private int lossPercent;
     private boolean open = true;
     private boolean established;
     private boolean reading = true;
@@ -144,6 +145,13 @@ final class NettyLink<O, I> implements Link<O> {
         cut = isCut && !immuneToCuts;
         flush();
         adjustReading();
+    }
+
+    void setLoss(int percent) {
+        if (percent != lossPercent && !immuneToCuts && channel().isOpen()) {
+            lossPercent = percent;
+            PacketLoss.set(channel(), percent);
+        }
     }
 
     /** Runs an event of this link now or, if it is held up, in its turn. */

@@ -72,8 +72,9 @@ final class NettyNetwork implements Network {
         links.remove(link);
     }
 
-    void applyCuts() {
+    void applyFaults() {
         List.copyOf(links).forEach(link -> link.setCut(host.isCutFrom(link.peer())));
+        links.forEach(link -> link.setLoss(host.lossFrom(link.peer())));
     }
 
     void breakLinksTo(String peer) {
@@ -87,6 +88,7 @@ final class NettyNetwork implements Network {
     private void adopt(NettyLink<?, ?> link, Channel channel) {
         links.add(link);
         link.attach(channel, host.isCutFrom(link.peer()));
+        link.setLoss(host.lossFrom(link.peer()));
     }
 
     private static boolean isAdmin(Protocol<?, ?> protocol) {

@@ -64,5 +64,14 @@ public interface Cluster {
     /** The named nodes reach each other and no other node, until {@link #heal}. */
     void isolate(List<String> nodes) throws IOException;
 
+    /** Each of their syncs takes so much longer, until {@link #heal}. */
+    void slowDisks(List<String> nodes, int millis) throws IOException;
+
+    /** They keep so much of their CPU, until {@link #heal}. */
+    void slowCpus(List<String> nodes, int percent) throws IOException;
+
+    /** Their links lose so many of their packets, until {@link #heal}. */
+    void losePackets(List<String> nodes, int percent) throws IOException;
+
     void heal() throws IOException;
 }

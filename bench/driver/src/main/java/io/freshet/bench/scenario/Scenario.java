@@ -31,6 +31,14 @@ public enum Scenario {
     THREE_FAILURES,
     HOT_ROW,
     NODE_LOSS,
+    /** The leaders, a replica of each source and a lease's holder take 500 ms to sync. */
+    SLOW_DISK,
+    /** The same nodes have a tenth of their CPU. */
+    SLOW_CPU,
+    /** The same nodes' links lose 5% of their packets. */
+    PACKET_LOSS,
+    /** The three above in turn. */
+    SICK_MACHINES,
     /** Every node is killed at once, and started again at once. */
     KILL_ALL,
 
@@ -136,6 +144,10 @@ public enum Scenario {
             case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
             case MERGE -> DefinitionScripts.play(stage, DefinitionScripts::merge);
             case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case SLOW_DISK -> SickScripts.slowDisk(stage);
+            case SLOW_CPU -> SickScripts.slowCpu(stage);
+            case PACKET_LOSS -> SickScripts.packetLoss(stage);
+            case SICK_MACHINES -> SickScripts.eachInTurn(stage);
             case KILL_ALL -> Scripts.killAll(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);

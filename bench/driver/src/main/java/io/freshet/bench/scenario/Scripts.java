@@ -227,7 +227,7 @@ final class Scripts {
         }
     }
 
-    private static Cluster.Member holder(Stage stage) {
+    static Cluster.Member holder(Stage stage) {
         List<String> workers = stage.cluster().workersOf(BUSY_VIEW);
         return find(stage, "worker", node -> workers.indexOf(node.name()) == 0);
     }

@@ -13,6 +13,7 @@ import io.freshet.cli.status.ClusterStatus;
 import io.freshet.cli.status.Deadline;
 import io.freshet.cli.status.Logins;
 import io.freshet.consensus.member.Member;
+import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.NodeSpec;
@@ -181,6 +182,21 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     @Override
     public void isolate(List<String> nodes) throws IOException {
         admin.client().isolate(nodes);
+    }
+
+    @Override
+    public void slowDisks(List<String> nodes, int millis) throws IOException {
+        admin.client().sicken(nodes, Ailment.SLOW_DISK, millis);
+    }
+
+    @Override
+    public void slowCpus(List<String> nodes, int percent) throws IOException {
+        admin.client().sicken(nodes, Ailment.SLOW_CPU, percent);
+    }
+
+    @Override
+    public void losePackets(List<String> nodes, int percent) throws IOException {
+        admin.client().sicken(nodes, Ailment.PACKET_LOSS, percent);
     }
 
     @Override

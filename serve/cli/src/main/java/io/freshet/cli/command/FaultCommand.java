@@ -4,6 +4,7 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.status.Admin;
 import io.freshet.runtime.admin.AdminClient;
+import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
@@ -22,7 +23,10 @@ import picocli.CommandLine.Parameters;
             FaultCommand.Heal.class,
             FaultCommand.Freeze.class,
             FaultCommand.Kill.class,
-            FaultCommand.Pause.class
+            FaultCommand.Pause.class,
+            FaultCommand.SlowDisk.class,
+            FaultCommand.SlowCpu.class,
+            FaultCommand.LosePackets.class
         })
 final class FaultCommand {
     private FaultCommand() {}
@@ -120,12 +124,65 @@ final class FaultCommand {
         }
     }
 
-    @Command(name = "heal", description = "End an isolation.")
+    abstract static class Sickening extends Fault {
+        @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes.")
+        private List<String> nodes;
+
+        final String sicken(AdminClient admin, Ailment ailment, String option, int amount) throws IOException {
+            require(amount >= 1 && amount <= ailment.most(), option + " must be from 1 to " + ailment.most());
+            admin.sicken(nodes, ailment, amount);
+            return "Sick until freshet fault heal: " + String.join(", ", nodes);
+        }
+    }
+
+    @Command(name = "slow-disk", description = "Make nodes' disks slow to sync.")
+    static final class SlowDisk extends Sickening {
+        @Option(
+                names = "--ms",
+                paramLabel = "N",
+                description = "How much longer each sync takes. The default is ${DEFAULT-VALUE}.")
+        private int amount = 500;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            return sicken(admin, Ailment.SLOW_DISK, "--ms", amount);
+        }
+    }
+
+    @Command(name = "slow-cpu", description = "Let nodes run for only a part of the time.")
+    static final class SlowCpu extends Sickening {
+        @Option(
+                names = "--percent",
+                paramLabel = "N",
+                description = "The part that they keep. The default is ${DEFAULT-VALUE}.")
+        private int amount = 10;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            return sicken(admin, Ailment.SLOW_CPU, "--percent", amount);
+        }
+    }
+
+    @Command(name = "lose-packets", description = "Make the links of nodes lose packets.")
+    static final class LosePackets extends Sickening {
+        @Option(
+                names = "--percent",
+                paramLabel = "N",
+                description = "How many are lost, each way. The default is ${DEFAULT-VALUE}.")
+        private int amount = 5;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            return sicken(admin, Ailment.PACKET_LOSS, "--percent", amount);
+        }
+    }
+
+    @Command(name = "heal", description = "End every isolation, slow disk, slow CPU and loss of packets.")
     static final class Heal extends Fault {
         @Override
         String inject(AdminClient admin) throws IOException {
             admin.heal();
-            return "The nodes can reach each other.";
+            return "The nodes can reach each other, and none is sick.";
         }
     }
 }
