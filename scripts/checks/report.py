@@ -1,5 +1,6 @@
 """Judges jobs as they end. A class passes only if it is known to have ended, with a test that passed and none that failed."""
 
+import re
 import time
 from collections import defaultdict
 
@@ -15,6 +16,7 @@ class Report:
         self.began = time.monotonic()
         self.passed = 0
         self.failures: list[str] = []
+        self.causes: list[str] = []
         self.left_out: list[str] = []
         self.seconds: dict[str, float] = {}
         self.cpu_seconds = 0.0
@@ -43,6 +45,7 @@ class Report:
         if failed:
             traces = [line for line in lines_of(job, "failures") if not line.lstrip().startswith(FRAMEWORK_FRAMES)]
             quote(traces[:LINES_OF_TRACES])
+            self.causes += [gist(traces[1:] or log[-3:])]
             print(f"All of its output is in {job.folder}")
         if whole_log or not job.classes:
             quote(log)
@@ -77,6 +80,8 @@ class Report:
         print()
         for what in self.left_out:
             print("LEFT OUT:", what)
+        for what in self.causes:
+            print("CAUSE:", what)
         for what in self.failures:
             print("FAILED:", what)
         print(f"It took {time.monotonic() - self.began:.0f} s, and its jobs {self.cpu_seconds:.0f} s of CPU.")
@@ -87,6 +92,12 @@ class Report:
 def lines_of(job: Job, name: str) -> list[str]:
     file = job.folder / name
     return file.read_text(encoding="utf-8", errors="replace").splitlines() if file.exists() else []
+
+
+def gist(trace: list[str]) -> str:
+    """Where a job first failed and why, for those who see only the end of the output."""
+    text = " ".join(" ".join(trace).split())
+    return " ".join([*re.findall(r"\w+Test\.java:\d+", text)[:1], text.partition(" at io.")[0][:200]])
 
 
 def quote(lines: list[str]) -> None:

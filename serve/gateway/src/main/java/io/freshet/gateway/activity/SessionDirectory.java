@@ -179,7 +179,8 @@ public final class SessionDirectory {
         switch (request) {
             case Peers.ListSessions _ -> reply.accept(own());
             case Peers.AskAboutLock(AdvisoryLocks.Claim claim) ->
-                reply.accept(new Peers.LockStanding(locks.standingFor(caller, claim)));
+                // A message overtakes queued tasks, among which may be a release that its client has been told of.
+                env.execute(() -> reply.accept(new Peers.LockStanding(locks.standingFor(caller, claim))));
             case Peers.Signal signal ->
                 deliver(
                         signal.pid(),

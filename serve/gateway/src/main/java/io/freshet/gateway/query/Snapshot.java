@@ -119,7 +119,7 @@ public final class Snapshot implements AutoCloseable {
                 .thenCompose(fresh -> awaitLagging(job, sources, fresh))
                 .thenCompose(at -> {
                     for (String source : sources) {
-                        if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
+                        if (!at.moment.frontier().has(source) && isWorthWaitingFor(source, atLeast)) {
                             close();
                             return job.sleep(RETRY_DELAY)
                                     .thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
@@ -213,16 +213,16 @@ public final class Snapshot implements AutoCloseable {
                 .thenApply(_ -> best[0]);
     }
 
-    /** Like a view that is filling, a PostgreSQL source that is new or being copied makes a first read wait. */
-    private boolean isWorthWaitingFor(String source) {
+    /** Like a view that is filling, a PostgreSQL source that is new, being copied or named in the least frontier makes a first read wait. */
+    private boolean isWorthWaitingFor(String source, Frontier atLeast) {
         PostgresSourceDef followed = cluster.catalog().followed(source).orElse(null);
         if (used || followed == null) {
             return false;
         }
         SourceStatus status = cluster.capture(followed).status();
         SourceStatus.State state = status == null ? SourceStatus.State.WAITING : status.state();
-        boolean isNew = !cluster.controller().heads().has(source);
-        if ((status != null && status.isCopying()) || (isNew && state != SourceStatus.State.STOPPED)) {
+        boolean isAwaited = atLeast.has(source) || !cluster.controller().heads().has(source);
+        if ((status != null && status.isCopying()) || (isAwaited && state != SourceStatus.State.STOPPED)) {
             waitingSinceNanos = cluster.env().nanoTime();
         }
         return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();

@@ -142,6 +142,27 @@ class ActivityTest {
     }
 
     @Test
+    void aLockIsFreeOnEveryGatewayOnceItsTransactionHasEnded() throws Exception {
+        List<Callable<Long>> pairs = IntStream.range(0, 8)
+                .mapToObj(key -> "SELECT pg_try_advisory_xact_lock(73, " + key + ")")
+                .<Callable<Long>>map(take -> () -> {
+                    try (Client one = Client.of(1);
+                            Client two = Client.of(2)) {
+                        return IntStream.range(0, 300)
+                                .filter(turn -> !(turn % 2 == 0 ? one : two)
+                                        .outcome(take)
+                                        .equals(List.of("t")))
+                                .count();
+                    }
+                })
+                .toList();
+
+        for (Future<Long> refusals : threads.invokeAll(pairs)) {
+            assertThat(refusals.get()).isZero();
+        }
+    }
+
+    @Test
     void twoSessionsNeverHoldOneLock() throws Exception {
         AtomicInteger inside = new AtomicInteger();
         List<Callable<Integer>> rivals = IntStream.range(0, 6)

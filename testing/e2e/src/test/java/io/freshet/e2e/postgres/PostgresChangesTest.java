@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -123,6 +124,28 @@ class PostgresChangesTest {
                     .hasMessageContaining("54000");
             source.write("UPDATE t SET c = 'short'");
             assertThat(source.read("SELECT c FROM growing.t")).containsExactly("short");
+        }
+    }
+
+    @Test
+    void aReadOfATableWaitsForItsLeastFrontierHoweverLongTheSourceIsSilent() {
+        PostgresCluster servers = Following.shared(1);
+        Relay relay = servers.relay(servers.primary());
+        try (Following source = Following.prepare("silent", servers, "CREATE TABLE t (id int PRIMARY KEY)")) {
+            run(servers.createSourceOnPrimary("silent"));
+            assertThat(source.read("TABLE silent.t")).isEmpty();
+            relay.cut();
+            source.write("INSERT INTO t VALUES (1)");
+            var told = CompletableFuture.supplyAsync(() -> source.read("TABLE silent.t"));
+
+            for (int i = 0; i < 2; i++) {
+                assertThatThrownBy(() -> run("TABLE silent.t")).hasMessageContaining("40001");
+            }
+            relay.heal();
+
+            assertThat(told.join()).containsExactly("1");
+        } finally {
+            relay.heal();
         }
     }
 
