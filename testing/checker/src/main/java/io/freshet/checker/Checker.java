@@ -78,6 +78,12 @@ public final class Checker implements Callable<Integer> {
     private List<String> upOptions = List.of();
 
     @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Grow to this many gateways first. Clients use them all.")
+    private int gatewayCount;
+
+    @Option(
             names = "--on",
             paramLabel = "D",
             description = "Use this empty cluster, which agents run on other machines. For cuts, lag and membership.")
@@ -173,6 +179,9 @@ public final class Checker implements Callable<Integer> {
     private @Nullable LumenLoad direct(Programme programme, Stage.Setting setting) throws IOException, SQLException {
         Verdict verdict = setting.verdict();
         Inspector inspector = new Inspector(setting.cluster(), verdict);
+        if (gatewayCount > 0) {
+            setting.cluster().apply("--gateways=" + gatewayCount);
+        }
         Gateways gateways = new Gateways(setting.cluster().gateways());
         inspector.awaitWhole();
         Frontier start = Crowd.prepare(gateways.all().getFirst());

@@ -254,6 +254,11 @@ public final class Cluster implements AutoCloseable {
                 .toList());
     }
 
+    /** Makes a node slow until {@link #heal}, in a way that {@code freshet fault} names. */
+    public void sicken(String sickness, Node node) throws IOException {
+        fault(List.of(sickness, node.name()));
+    }
+
     public void heal() throws IOException {
         fault(List.of("heal"));
     }

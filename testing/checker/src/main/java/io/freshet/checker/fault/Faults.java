@@ -90,6 +90,13 @@ public final class Faults {
             all.put("kill" + machine, new Entry(stage -> Scripts.loseMachine(stage, example, false), 50));
             all.put("pause" + machine, new Entry(stage -> Scripts.loseMachine(stage, example, true), 30));
         }
+        for (Sickness sickness : Sickness.values()) {
+            for (Target target : Target.values()) {
+                all.put(
+                        nameOf(sickness) + "/" + nameOf(target),
+                        new Entry(stage -> sickness.play(stage, target), Sickness.SECONDS + 20));
+            }
+        }
         all.put("replace-view", new Entry(stage -> Scripts.change(stage, Replacer::new), 35));
         all.put(
                 "alter-table",

@@ -33,6 +33,7 @@ public enum Promise {
     TRUE_LAG,
     STATUS_ANSWERS,
     RECOVERS,
+    MOVES_AWAY,
     STAYS_UP,
     LEVEL
 }
