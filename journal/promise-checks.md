@@ -137,7 +137,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P66 | Recomputing, from a slot of the checker's own. | **broken** at `6ce9422d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/wrong/xml-cast-to-text-loses-its-declaration.py). The checker found no wrong answer, with the hold or without. |
+| P66 | Recomputing, from a slot of the checker's own. | **broken** at `6ce9422d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/promise/xml-cast-to-text-loses-its-declaration.py). The checker found no wrong answer, with the hold or without. |
 | P67 | The same, under each fault. | held at `b457907d` | `standby-lag`, `cut`, `promotion`, `kill:decoder`; `postgres/crashes`, `postgres/two-standbys`, `postgres/capture-disks`. |
 | P68 | Its views stand still, and `state` is `stopped`. | held at `2d84ce52` | [source-follows-a-database-that-was-renamed-away](../bugs/wrong/source-follows-a-database-that-was-renamed-away.py), [lagging-standby-hides-a-restore](../bugs/promise/lagging-standby-hides-a-restore.py). A cluster that is itself restored afterwards is under P69. |
 | P69 | Each view, against PostgreSQL. | not checked | Not checked as a whole since the fix of [old-backup-passes-a-view-to-a-table-in-public](../bugs/wrong/old-backup-passes-a-view-to-a-table-in-public.py), [frequent-ddl-on-one-table-stalls-every-view](../bugs/hang/frequent-ddl-on-one-table-stalls-every-view.py). |
@@ -147,7 +147,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P71 | The same query on both, once and as a view. | **broken** at `a9f0644d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/wrong/xml-cast-to-text-loses-its-declaration.py). |
+| P71 | The same query on both, once and as a view. | **broken** at `a9f0644d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/promise/xml-cast-to-text-loses-its-declaration.py). |
 | P72 | Codes on both. Under faults, only classes 08, 40, 53, 57 and 58. | not checked | Not checked as a whole since the fix of [declared-enum-fails-after-another-source-is-dropped](../bugs/promise/declared-enum-fails-after-another-source-is-dropped.py). Earlier: [unknown-setting-of-postgres-is-called-unrecognized](../bugs/promise/unknown-setting-of-postgres-is-called-unrecognized.sql), [conflict-with-a-copy-is-called-a-duplicate-key](../bugs/promise/conflict-with-a-copy-is-called-a-duplicate-key.py). `CLEAR_ERRORS`, [corners-of-transactions-differ](../bugs/sql/corners-of-transactions-differ.sql) and [rare-statements-differ](../bugs/sql/rare-statements-differ.sql) passed. |
 | P73 | The same query on both. | not checked | Not checked as a whole since the fix of [inferred-parameter-takes-a-columns-collation](../bugs/wrong/inferred-parameter-takes-a-columns-collation.py). Earlier: [cursor-whose-order-needs-no-last-sort-keeps-its-zone](../bugs/sql/cursor-whose-order-needs-no-last-sort-keeps-its-zone.sql). After a change of zone, [some cursors](../docs/clients.md) are refused, and some follow one of two plans that PostgreSQL may choose. |
 
