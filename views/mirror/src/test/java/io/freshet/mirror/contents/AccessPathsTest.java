@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlException;
@@ -104,13 +105,43 @@ class AccessPathsTest {
         assertThat(contents.runs().fileBytes() > 0).isEqualTo(memoryBytes < 1 << 20);
     }
 
-    private Object read(ViewContents contents, Expr condition, Wanted wanted, Changes later) {
+    @Test
+    void rangesAndFirstRowsReadLittleOfTheView() {
+        ViewContents contents = new ViewContents(env, new RunMemory(env, 1 << 30, () -> views), KeyColumns.NONE, () -> {});
+        views.add(contents);
+        contents.load(change(ROWS, 0));
+        IndexDef.Key region = new IndexDef.Key("region", false, false);
+        contents.declare(VIEW, List.of(
+                new IndexDef(1, "i1", VIEW.relation(), List.of(new IndexDef.Key("n", false, false))),
+                new IndexDef(2, "i2", VIEW.relation(), List.of(region, new IndexDef.Key("n", true, true)))));
+        contents.add(change(ROWS / 6, ROWS / 6));
+        sim.runFor(Duration.ofSeconds(3));
+        Wanted ten = new Wanted.First(List.of(new SortKey(2, false, false)), 10);
+        Expr inRegion = new Expr.Compare(Comparison.EQUAL, column(1), Exprs.int4(1));
+        Expr between = Exprs.and(
+                new Expr.Compare(Comparison.GREATER, column(2), Exprs.int4(500)),
+                new Expr.Compare(Comparison.LESS, column(2), Exprs.int4(505)));
+
+        // The reader applies the limit, so it is given every row that was read.
+        for (Expr condition : List.of(Exprs.TRUE, inRegion)) {
+            assertThat(answer(contents, condition, ten, Changes.NONE).resultNow().stream().mapToInt(RowBatch::size).sum()).isBetween(10, ROWS / 100);
+            assertThat(contents.explain(condition, Filter.compile(VIEW, condition), ten).access().path())
+                    .isInstanceOfSatisfying(AccessPath.InOrder.class, path -> assertThat(path.stop()).isNotNull());
+        }
+        assertThat(contents.explain(between, Filter.compile(VIEW, between), Wanted.ALL).rows()).isBetween(1L, ROWS / 100L);
+    }
+
+    private CompletableFuture<List<RowBatch>> answer(ViewContents contents, Expr condition, Wanted wanted, Changes later) {
         CompletableFuture<List<RowBatch>> answer;
-        while ((answer = contents.read(condition, Filter.compile(VIEW, condition), wanted, later, () -> true))
-                == null) {
+        while ((answer = contents.read(condition, Filter.compile(VIEW, condition), wanted, later, () -> true)) == null) {
             sim.runFor(Duration.ofMillis(1));
         }
         sim.runUntil(answer::isDone);
+        return answer;
+    }
+
+    private Object read(ViewContents contents, Expr condition, Wanted wanted, Changes later) {
+        CompletableFuture<List<RowBatch>> answer = answer(contents, condition, wanted, later);
         if (answer.isCompletedExceptionally()) {
             return ((SqlException) answer.exceptionNow()).state();
         }
