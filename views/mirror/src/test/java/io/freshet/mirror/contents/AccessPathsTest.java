@@ -1,6 +1,5 @@
 package io.freshet.mirror.contents;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlException;
@@ -41,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -107,13 +107,16 @@ class AccessPathsTest {
 
     @Test
     void rangesAndFirstRowsReadLittleOfTheView() {
-        ViewContents contents = new ViewContents(env, new RunMemory(env, 1 << 30, () -> views), KeyColumns.NONE, () -> {});
+        ViewContents contents =
+                new ViewContents(env, new RunMemory(env, 1 << 30, () -> views), KeyColumns.NONE, () -> {});
         views.add(contents);
         contents.load(change(ROWS, 0));
         IndexDef.Key region = new IndexDef.Key("region", false, false);
-        contents.declare(VIEW, List.of(
-                new IndexDef(1, "i1", VIEW.relation(), List.of(new IndexDef.Key("n", false, false))),
-                new IndexDef(2, "i2", VIEW.relation(), List.of(region, new IndexDef.Key("n", true, true)))));
+        contents.declare(
+                VIEW,
+                List.of(
+                        new IndexDef(1, "i1", VIEW.relation(), List.of(new IndexDef.Key("n", false, false))),
+                        new IndexDef(2, "i2", VIEW.relation(), List.of(region, new IndexDef.Key("n", true, true)))));
         contents.add(change(ROWS / 6, ROWS / 6));
         sim.runFor(Duration.ofSeconds(3));
         Wanted ten = new Wanted.First(List.of(new SortKey(2, false, false)), 10);
@@ -124,16 +127,27 @@ class AccessPathsTest {
 
         // The reader applies the limit, so it is given every row that was read.
         for (Expr condition : List.of(Exprs.TRUE, inRegion)) {
-            assertThat(answer(contents, condition, ten, Changes.NONE).resultNow().stream().mapToInt(RowBatch::size).sum()).isBetween(10, ROWS / 100);
-            assertThat(contents.explain(condition, Filter.compile(VIEW, condition), ten).access().path())
-                    .isInstanceOfSatisfying(AccessPath.InOrder.class, path -> assertThat(path.stop()).isNotNull());
+            assertThat(answer(contents, condition, ten, Changes.NONE).resultNow().stream()
+                            .mapToInt(RowBatch::size)
+                            .sum())
+                    .isBetween(10, ROWS / 100);
+            assertThat(contents.explain(condition, Filter.compile(VIEW, condition), ten)
+                            .access()
+                            .path())
+                    .isInstanceOfSatisfying(
+                            AccessPath.InOrder.class,
+                            path -> assertThat(path.stop()).isNotNull());
         }
-        assertThat(contents.explain(between, Filter.compile(VIEW, between), Wanted.ALL).rows()).isBetween(1L, ROWS / 100L);
+        assertThat(contents.explain(between, Filter.compile(VIEW, between), Wanted.ALL)
+                        .rows())
+                .isBetween(1L, ROWS / 100L);
     }
 
-    private CompletableFuture<List<RowBatch>> answer(ViewContents contents, Expr condition, Wanted wanted, Changes later) {
+    private CompletableFuture<List<RowBatch>> answer(
+            ViewContents contents, Expr condition, Wanted wanted, Changes later) {
         CompletableFuture<List<RowBatch>> answer;
-        while ((answer = contents.read(condition, Filter.compile(VIEW, condition), wanted, later, () -> true)) == null) {
+        while ((answer = contents.read(condition, Filter.compile(VIEW, condition), wanted, later, () -> true))
+                == null) {
             sim.runFor(Duration.ofMillis(1));
         }
         sim.runUntil(answer::isDone);
