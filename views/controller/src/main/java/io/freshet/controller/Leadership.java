@@ -47,6 +47,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -327,6 +328,12 @@ final class Leadership {
                     state.catalog().runningViews().stream().map(ViewRef::of).toList(),
                     state.catalog().replacements().closed(),
                     state.catalog().replacements().frozen());
+            // Holds and late verdicts of PostgreSQL's sources are arranged for all sources at once.
+            finder.serve(
+                    state.catalog().followed().isEmpty()
+                            ? state.catalog().runningViews().stream()
+                                    .collect(Collectors.groupingBy(ViewDef::sources, Collectors.counting()))
+                            : Map.of(List.copyOf(state.catalog().sources()), 1L));
         }
     }
 

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's search for real moments. Normally one attempt covers every source. A source that is slow or silent is
+ * The leader's search for real moments. Normally one attempt covers every source, or among many, every source of one of their {@link Circles}.
+ * A source that is slow or silent is
  * left out of those, so that it delays neither the others' commits nor their views, and gets attempts of its own.
  *
  * <p>The setting {@code moments.interval_ms} is the time between attempts.
@@ -57,13 +58,15 @@ public final class MomentFinder {
 
     private record Request(long tickMicros, Consumer<Moment> callback) {}
 
+    private record Kind(Set<String> circle, Pace pace) {}
+
     private final Env env;
     private final MomentLog log;
     private final MomentClock clock;
     private final LongSupplier tickMicros;
     private final Proposer proposer;
     private final List<Source> sources = new ArrayList<>();
-    /** The kinds of attempt that are under way: a pace, or a silent source. There is one of each at a time. */
+    /** The kinds of attempt that are under way: a {@link Kind}, or a silent source. There is one of each at a time. */
     private final Set<Object> running = new HashSet<>();
 
     private final HoldTurns holds;
@@ -73,6 +76,8 @@ public final class MomentFinder {
     private final Pacing pacing;
     private final Timer ticker;
     private final LongConsumer delays;
+    private Set<List<String>> sourceSets = Set.of();
+    private List<Set<String>> circles = List.of();
     private Frontier heads = Frontier.EMPTY;
     private long movedAtMicros;
     private long lastAttemptMicros;
@@ -96,6 +101,7 @@ public final class MomentFinder {
     /** Takes a new source into the attempts. */
     public void add(String name, SourceProbe probe) {
         sources.add(new Source(name, probe));
+        circles = List.of();
         loggedAt.put(name, tickMicros.getAsLong());
     }
 
@@ -104,6 +110,14 @@ public final class MomentFinder {
         sources.stream().filter(source -> source.name().equals(name)).forEach(Source::drop);
         sources.removeIf(Source::isDropped);
         loggedAt.remove(name);
+    }
+
+    /** Takes how many views read each set of sources. From now on only those sets, and readers, are sure of moments. */
+    public void serve(Map<List<String>, Long> views) {
+        if (circles.isEmpty() || !sourceSets.equals(views.keySet())) {
+            sourceSets = views.keySet();
+            circles = Circles.of(sources.stream().map(Source::name).toList(), views);
+        }
     }
 
     /** Does as {@link #takeFresh}, but while readers come often and sources commit, it waits for the next regular moment. */
@@ -232,20 +246,34 @@ public final class MomentFinder {
             return;
         }
         requestHold();
-        List<Source> prompt = at(Pace.PROMPT);
-        List<Source> near = at(Pace.NEAR);
-        List<Source> slow = at(Pace.SLOW);
         lastAttemptMicros = tickMicros.getAsLong();
+        if (circles.size() < 2 || !requests.isEmpty()) {
+            attempt(Set.of(), sources);
+            return;
+        }
+        for (Set<String> circle : circles) {
+            attempt(
+                    circle,
+                    sources.stream()
+                            .filter(source -> circle.contains(source.name()))
+                            .toList());
+        }
+    }
+
+    private void attempt(Set<String> circle, List<Source> members) {
+        List<Source> prompt = at(Pace.PROMPT, members);
+        List<Source> near = at(Pace.NEAR, members);
+        List<Source> slow = at(Pace.SLOW, members);
         if (!prompt.isEmpty() || (near.isEmpty() && slow.isEmpty())) {
             start(
-                    Pace.PROMPT,
+                    new Kind(circle, Pace.PROMPT),
                     List.of(new Wave(prompt, Source.PROMPT)),
                     CONFIRM_PATIENCE,
                     near.isEmpty() && slow.isEmpty());
         }
         if (!near.isEmpty()) {
             start(
-                    Pace.NEAR,
+                    new Kind(circle, Pace.NEAR),
                     List.of(new Wave(near, Source.NEAR), new Wave(prompt, LENIENT)),
                     Source.NEAR,
                     slow.isEmpty());
@@ -255,9 +283,9 @@ public final class MomentFinder {
                             new Wave(slow, Source.SLOW), new Wave(near, Source.NEAR), new Wave(prompt, LENIENT))
                     .filter(wave -> !wave.sources().isEmpty())
                     .toList();
-            start(Pace.SLOW, waves, Source.SLOW, true);
+            start(new Kind(circle, Pace.SLOW), waves, Source.SLOW, true);
         }
-        for (Source source : at(Pace.SILENT)) {
+        for (Source source : at(Pace.SILENT, members)) {
             if (source.probe().isResponsive()) {
                 start(source, List.of(new Wave(List.of(source), Source.SLOW)), Source.SLOW, false);
             }
@@ -279,8 +307,8 @@ public final class MomentFinder {
     }
 
     /** A hold that stops commits first waits for those in progress, so such a source is not prompt in its turn. */
-    private List<Source> at(Pace pace) {
-        return sources.stream()
+    private List<Source> at(Pace pace, List<Source> members) {
+        return members.stream()
                 .filter(source -> pace
                         == (source.pace() == Pace.PROMPT
                                         && holds.isDue()

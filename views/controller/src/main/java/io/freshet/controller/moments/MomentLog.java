@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the sources that they share, so it is enough to compare an entry with the last one that served the set.
  */
 public final class MomentLog {
-    /** About 15 minutes at full pace, which is as long as the sources keep their changes. */
+    /** About 15 minutes at full pace, which is as long as the sources keep their changes.  */
     private static final int KEPT = 36_000;
 
     /** The log as a checkpoint holds it. */
@@ -31,11 +31,13 @@ public final class MomentLog {
     private Frontier heads = Frontier.EMPTY;
 
     private long namesVersion;
+    private long keptPositions;
 
     public MomentLog() {}
 
     public MomentLog(Image image) {
         entries.addAll(image.entries());
+        keptPositions = entries.stream().mapToLong(MomentLog::positions).sum();
         image.furthest().forEach(this::track);
     }
 
@@ -74,11 +76,25 @@ public final class MomentLog {
         Moment entry =
                 new Moment(lastSeq() + 1, timeMicros, tickMicros, frontier, namesVersion == 0 ? null : namesVersion);
         entries.add(entry);
-        if (entries.size() > KEPT + KEPT / 8) {
-            entries.subList(0, entries.size() - KEPT).clear();
-        }
+        keptPositions += positions(entry);
         track(entry);
+        int kept = KEPT * entriesForAllSources();
+        if (entries.size() > kept + kept / 8) {
+            List<Moment> old = entries.subList(0, entries.size() - kept);
+            keptPositions -= old.stream().mapToLong(MomentLog::positions).sum();
+            old.clear();
+        }
         return entry;
+    }
+
+    /** Where sources are in {@link Circles}, each tick makes about this many entries. */
+    private int entriesForAllSources() {
+        long sources = heads.sources().size();
+        return sources <= Circles.SMALL + 1 ? 1 : (int) Math.max(1, sources * entries.size() / keptPositions);
+    }
+
+    private static int positions(Moment entry) {
+        return Math.max(1, entry.frontier().sources().size());
     }
 
     /** Forgets how far a dropped source had come, since another of its name starts at positions of its own. */

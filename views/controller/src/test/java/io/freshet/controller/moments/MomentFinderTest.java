@@ -10,6 +10,7 @@ import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -112,6 +113,32 @@ class MomentFinderTest {
         assertThat(stepsOf(names.toArray(String[]::new))).isGreaterThan(25);
 
         assertThat(sources.get("s0").commitsHeld).isLessThan(sources.get("s0").head() / 6);
+    }
+
+    @Test
+    void aSourceWaitsOnlyForThoseThatItSharesAViewWith() {
+        List<String> names = IntStream.range(10, 40).mapToObj(i -> "s" + i).toList();
+        start(1, names);
+        Map<List<String>, Long> views = new HashMap<>();
+        for (int first = 0; first < names.size(); first += 3) {
+            views.put(names.subList(first, first + 3), 100L);
+            views.put(List.of(names.get(first + 2)), 200L);
+            views.put(List.of(names.get(first + 2), names.get((first + 3) % names.size())), 10L);
+        }
+        env.execute(() -> finder.serve(views));
+        sources.get("s11").longestDelay = Duration.ofMillis(190);
+        sources.get("s26").longestDelay = Duration.ofMillis(70);
+        simulation.runFor(RUN);
+
+        assertThat(stepsOf("s11", "s26")).isZero();
+        assertThat(stepsOf("s21")).as("one moment for each tick").isBetween(350, 405);
+        assertThat(views.keySet()).allMatch(set -> stepsOf(set.toArray(String[]::new)) > 10);
+
+        Frontier before = Frontier.of("s30", sources.get("s30").head());
+        Moment fresh = simulation.await(done -> env.execute(() -> finder.takeFresh(done)));
+        assertThat(fresh.frontier().hasAll(List.of("s16", "s30", "s39"))).isTrue();
+        assertThat(fresh.frontier().covers(before)).isTrue();
+        assertThat(log.after(0)).allMatch(entry -> wasReal(entry.frontier().withoutTime()));
     }
 
     @Test

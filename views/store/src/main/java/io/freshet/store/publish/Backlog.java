@@ -12,17 +12,26 @@ final class Backlog {
     private static final long MAX_BYTES = Heap.share(64, 64 << 20);
     private static final long STEP_BYTES = 4 << 10;
 
+    private static final long USUAL_INTERVAL_MICROS = 40_000;
+
     private final Deque<Entry> steps = new ArrayDeque<>();
     private @Nullable Entry fill;
     private long base;
     private long head;
     private long bytes;
+    private long headTickMicros;
+    private long stride = 1;
 
     private record Entry(StepPart step, long bytes, long tick) {}
 
     /** The latest version that is wholly computed, or 0 before the fill. */
     long head() {
         return head;
+    }
+
+    /** How many versions pass from one of its moments to the next. Among many sources, most are those of other views. */
+    long stride() {
+        return stride;
     }
 
     boolean hasFill() {
@@ -52,7 +61,12 @@ final class Backlog {
 
     void add(StepPart step, long tick) {
         Entry entry = new Entry(step, KeptDelta.byteSize(step.deltas()) + STEP_BYTES, tick);
-        head = step.last() ? step.to().seq() : head;
+        if (step.last()) {
+            long elapsed = Math.max(step.to().tickMicros() - headTickMicros, USUAL_INTERVAL_MICROS);
+            stride = Math.max(1, (step.to().seq() - head) * USUAL_INTERVAL_MICROS / elapsed);
+            head = step.to().seq();
+            headTickMicros = step.to().tickMicros();
+        }
         if (step.isFill()) {
             fill = entry;
             base = head;

@@ -115,7 +115,8 @@ final class TakeoverPolicy {
                     || isOverdue(cohort)) {
                 rescues.add(new Command.Claim(cohort.views(), holder.token(), holder.progress()));
             } else if (mayDisplace(cohort, holder, ahead)) {
-                handovers.add(new Command.Claim(cohort.views(), holder.token(), null, backlog.head() + LEVEL));
+                handovers.add(new Command.Claim(
+                        cohort.views(), holder.token(), null, backlog.head() + LEVEL * backlog.stride()));
             }
         }
         // A lease starts from its oldest view, so views that are being served stay where they are until it is current.
