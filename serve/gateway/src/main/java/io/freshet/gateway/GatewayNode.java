@@ -22,6 +22,7 @@ import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.mirror.Mirror;
+import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -52,7 +53,7 @@ public final class GatewayNode implements Node {
 
     private GatewayNode(NettyEnv env, Function<ClusterConfig, SourceAdmin> admins) {
         Metrics metrics = new Metrics(env.metrics());
-        mirror = Mirror.start(env);
+        mirror = ForwardingMirror.start(env);
         controller = new ControllerClient(env, mirror::adopt);
         mirror.adopt(controller.catalog());
         CompletableFuture<Boolean> rehearsed = new CompletableFuture<>();

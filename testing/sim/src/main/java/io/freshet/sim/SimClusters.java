@@ -39,7 +39,7 @@ public final class SimClusters {
             nodes.add(NodeSpec.gateway(gateway, HOST, PORT, PORT + 1, PORT + 2));
         }
         nodes.replaceAll(SimClusters::alone);
-        return new ClusterConfig(ClusterConfig.VERSION, "simulated", true, Map.of(), nodes);
+        return new ClusterConfig(ClusterConfig.VERSION, "simulated", true, Map.of(), nodes).withFirstShardMap();
     }
 
     /** The node on a machine of its own name. */

@@ -22,13 +22,14 @@ import io.freshet.store.StoreInspector;
 import io.freshet.store.ViewRef;
 import io.freshet.store.ViewStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Carries calls from any thread onto the mirror's loops. */
-final class LoopMirror implements Mirror {
+/** A mirror that follows every view that it is asked for. It carries calls from any thread onto its loops. */
+public final class LoopMirror implements Mirror {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     private final MirrorLoops loops;
@@ -39,8 +40,9 @@ final class LoopMirror implements Mirror {
     private final Backlog backlog;
     private @Nullable StoreInspector inspector;
 
-    LoopMirror(MirrorLoops loops) {
-        this.loops = loops;
+    /** Starts its loops. */
+    public LoopMirror(Env node) {
+        this.loops = new MirrorLoops(node);
         this.env = loops.all().getFirst().env();
         this.backlog = new Backlog(env.config().get(ClusterSetting.MIRROR_BACKLOG_BYTES));
         env.execute(() -> inspector = new StoreInspector(env));
@@ -69,8 +71,13 @@ final class LoopMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
+        return subscribe(request, null, onReady);
+    }
+
+    /** The same, but if {@code had} is not null, it carries on a subscription that another mirror has served up to that moment. */
+    public Subscriber subscribe(SubscriptionRequest request, @Nullable Moment had, Runnable onReady) {
         ShardFeeds loop = loops.of(ViewRef.of(request.view()));
-        Subscriber subscriber = new Subscriber(loop.env(), request, loop::of, backlog, onReady);
+        Subscriber subscriber = new Subscriber(loop.env(), request, had, loop::of, backlog, onReady);
         loop.env().execute(subscriber::start);
         return subscriber;
     }
@@ -108,6 +115,17 @@ final class LoopMirror implements Mirror {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         env.execute(() -> WarmUp.start(env, loops, () -> done.complete(true)));
         return done;
+    }
+
+    public Backlog backlog() {
+        return backlog;
+    }
+
+    /** The shards that it follows, and doesn't hear just now. */
+    public List<Integer> silentShards() {
+        return loops.all().stream()
+                .flatMap(loop -> loop.silentShards().stream())
+                .toList();
     }
 
     private CompletableFuture<ViewRows> read(

@@ -4,12 +4,10 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.ViewContents;
-import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Access;
 import io.freshet.plan.read.Wanted;
-import io.freshet.runtime.Env;
 import io.freshet.store.ViewStatus;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,11 +23,6 @@ import java.util.concurrent.CompletableFuture;
 public interface Mirror {
     /** Runs a task once the mirror has finished what it is doing, if it is the caller, and otherwise now. */
     void afterTurn(Runnable task);
-
-    /** Starts a mirror on loops of its own. */
-    static Mirror start(Env env) {
-        return new LoopMirror(new MirrorLoops(env));
-    }
 
     /**
      * Reads a view at a frontier no older than any that was shown to anybody before this call. It waits while the view

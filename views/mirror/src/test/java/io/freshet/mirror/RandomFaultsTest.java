@@ -38,7 +38,18 @@ class RandomFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void answersStayRightAndEveryoneCatchesUp(long seed) {
-        start(seed);
+        start(seed, 2);
+        survive();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andSoTheyDoWhereGatewaysForwardToOwners(long seed) {
+        start(seed, 3 + (int) (seed % 4));
+        survive();
+    }
+
+    private void survive() {
         List<String> victims = new ArrayList<>(cluster.stores());
         victims.addAll(cluster.gateways());
         victims.addAll(List.of("worker-1", "worker-2", "worker-3"));
@@ -68,11 +79,12 @@ class RandomFaultsTest {
         cluster.sim.runUntil(() -> readsChecked > before);
     }
 
-    private void start(long seed) {
+    private void start(long seed, int gateways) {
         boolean shortHistory = seed % 3 == 0;
         cluster = new StoreCluster(
                 seed,
                 1 + (int) (seed % 2),
+                gateways,
                 Map.of(
                         "consensus.checkpoint_bytes",
                         20_000L,
@@ -106,7 +118,7 @@ class RandomFaultsTest {
     }
 
     private void act() {
-        int gateway = 1 + random.nextInt(2);
+        int gateway = 1 + random.nextInt(cluster.gateways().size());
         if (!cluster.sim.node("gateway-" + gateway).isRunning()) {
             return;
         }

@@ -3,6 +3,9 @@ package io.freshet.mirror;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Oracle.Where;
+import io.freshet.mirror.forward.ForwardingMirror;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
@@ -34,6 +37,7 @@ final class StoreCluster {
     private final Map<String, MeterRegistry> metrics = new HashMap<>();
     private final Env controller;
     private final StoreAdmin admin;
+    private Catalog catalog = Catalog.empty(List.of(Oracle.SOURCE));
     private long catalogVersion;
     private boolean writing = true;
 
@@ -46,13 +50,17 @@ final class StoreCluster {
     }
 
     StoreCluster(long seed, int shards, Map<String, Long> settings) {
-        ClusterConfig config = SimClusters.of(List.of(), shards, 4, 2);
+        this(seed, shards, 2, settings);
+    }
+
+    StoreCluster(long seed, int shards, int gateways, Map<String, Long> settings) {
+        ClusterConfig config = SimClusters.of(List.of(), shards, 4, gateways);
         for (Map.Entry<String, Long> setting : settings.entrySet()) {
             config = config.withSetting(setting.getKey(), setting.getValue());
         }
         sim = new Simulation(seed, config);
         stores().forEach(name -> sim.node(name).start(this::startStore));
-        gateways().forEach(name -> sim.node(name).start(env -> new Gateway(Mirror.start(env))));
+        gateways().forEach(name -> sim.node(name).start(this::startGateway));
         takeMoment();
         controller = sim.tool("admin");
         admin = new StoreAdmin(controller, seq -> seq.accept(latest().seq()));
@@ -93,6 +101,13 @@ final class StoreCluster {
 
     void declare(List<ViewDef> views) {
         long version = ++catalogVersion;
+        // Only forwarding needs a catalog.
+        if (gateways().size() > 2) {
+            views.forEach(view -> catalog = catalog.apply(new CatalogChange.CreateView(view)));
+            gateways()
+                    .forEach(name ->
+                            sim.node(name).instance(Gateway.class).mirror().adopt(catalog));
+        }
         controller.execute(
                 () -> admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of(), List.of()));
     }
@@ -129,6 +144,12 @@ final class StoreCluster {
 
     void runSeconds(double seconds) {
         sim.runFor(Duration.ofMillis((long) (seconds * 1000)));
+    }
+
+    private Gateway startGateway(Env env) {
+        Mirror mirror = ForwardingMirror.start(env);
+        mirror.adopt(catalog);
+        return new Gateway(mirror);
     }
 
     private StoreNode startStore(Env env) {

@@ -31,7 +31,7 @@ final class StoppedMoves {
             close();
         }
         List<ViewRef> left = stopped.stream()
-                .filter(view -> map.isMoving(view.name()) && !copied.contains(view.id()))
+                .filter(view -> map.isMoving(view.key()) && !copied.contains(view.id()))
                 .toList();
         if (left.stream().noneMatch(view -> view.id() == copying)) {
             close();
@@ -54,8 +54,8 @@ final class StoppedMoves {
         copy = new ViewCopy(
                 env,
                 view.id(),
-                env.config().storeVoters(map.oldHome(view.name())),
-                env.config().storeVoters(map.newHome(view.name())),
+                env.config().storeVoters(map.oldHome(view.key())),
+                env.config().storeVoters(map.newHome(view.key())),
                 isFinal -> {
                     copy = null;
                     if (isFinal) {

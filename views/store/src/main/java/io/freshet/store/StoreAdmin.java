@@ -191,14 +191,14 @@ public final class StoreAdmin {
     }
 
     private Command.Inherit inheritanceOf(int heir, Map<Integer, Administration.Mapped> closed) {
-        Predicate<String> arrives = name -> map.isMoving(name) && map.newHome(name) == heir;
+        Predicate<ShardMap.Key> arrives = key -> map.isMoving(key) && map.newHome(key) == heir;
         List<ShardHandover.Departure> departures = new ArrayList<>();
         List<Long> certain = new ArrayList<>();
         SortedMap<String, Tombstones> tombstones = new TreeMap<>();
         closed.forEach((shard, mapped) -> {
-            Predicate<String> bequeathed = arrives.and(name -> map.oldHome(name) == shard);
+            Predicate<ShardMap.Key> bequeathed = arrives.and(key -> map.oldHome(key) == shard);
             mapped.legacy().departures().stream()
-                    .filter(departure -> bequeathed.test(departure.view().name()))
+                    .filter(departure -> bequeathed.test(departure.view().key()))
                     .forEach(departure -> {
                         departures.add(departure);
                         long id = departure.view().id();
@@ -210,16 +210,20 @@ public final class StoreAdmin {
                     });
             // An old home that was restored from a backup may have shown more than it remembers.
             views.stream()
-                    .filter(view -> bequeathed.test(view.name()) && !certain.contains(view.id()))
+                    .filter(view -> bequeathed.test(view.key()) && !certain.contains(view.id()))
                     .forEach(view -> departures.add(new ShardHandover.Departure(
                             view, mapped.floor(), past.latestOf(view.id()).orElse(null))));
-            mapped.legacy().tombstones().forEach((name, marks) -> {
-                if (bequeathed.test(name)) {
-                    tombstones.put(name, marks);
-                }
-            });
+            select(mapped.legacy().tombstones(), bequeathed, tombstones);
         });
         return new Command.Inherit(map.version(), new ShardHandover(departures, tombstones), certain);
+    }
+
+    private static void select(
+            Map<String, Tombstones> all, Predicate<ShardMap.Key> wanted, Map<String, Tombstones> chosen) {
+        all.forEach((name, marks) -> marks.frontiers().stream()
+                .filter(last -> wanted.test(new ShardMap.Key(name, last.sources())))
+                .forEach(last -> chosen.put(
+                        name, chosen.getOrDefault(name, Tombstones.NONE).with(last))));
     }
 
     /** A command is lost only with its session, so the catalog is repeated to each new leader. */
@@ -299,14 +303,14 @@ public final class StoreAdmin {
         private Map<Long, Frontier> reached() {
             Map<Long, Frontier> reached = new TreeMap<>();
             views.stream()
-                    .filter(view -> map.isKeptBy(shard, view.name()))
+                    .filter(view -> map.isKeptBy(shard, view.key()))
                     .forEach(view -> past.latestOf(view.id()).ifPresent(last -> reached.put(view.id(), last)));
             return reached;
         }
 
         private SortedMap<String, Tombstones> droppedSince(long version) {
-            SortedMap<String, Tombstones> tombstones = past.droppedSince(version);
-            tombstones.keySet().removeIf(name -> !map.isKeptBy(shard, name));
+            SortedMap<String, Tombstones> tombstones = new TreeMap<>();
+            select(past.droppedSince(version), key -> map.isKeptBy(shard, key), tombstones);
             return tombstones;
         }
 
@@ -322,12 +326,12 @@ public final class StoreAdmin {
             LongArrayList arriving = new LongArrayList();
             LongArrayList elsewhere = new LongArrayList();
             for (ViewRef view : views) {
-                if (!map.isKeptBy(shard, view.name())) {
+                if (!map.isKeptBy(shard, view.key())) {
                     elsewhere.add(view.id());
                     continue;
                 }
                 own.add(view);
-                if (map.isMoving(view.name()) && map.newHome(view.name()) == shard) {
+                if (map.isMoving(view.key()) && map.newHome(view.key()) == shard) {
                     arriving.add(view.id());
                 }
             }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the {@link ClusterSetting}s that have been given, as they were written
  * @param layout null if the nodes were listed by {@code freshet up} or by hand
  * @param epoch how many times the nodes have changed since the cluster began
- * @param shards null until the first change; see {@link #shardMap}
+ * @param shards may be null until the first change; see {@link #shardMap}
  * @param moves see {@link Membership}
  * @param restores see {@link Membership}
  */
@@ -85,7 +85,7 @@ public record ClusterConfig(
     public static ClusterConfig of(List<NodeSpec> nodes) {
         byte[] secret = new byte[32];
         Secrets.RANDOM.nextBytes(secret);
-        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), nodes);
+        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), nodes).withFirstShardMap();
     }
 
     /** Reads a cluster file. The exception's message is one line that says what is wrong with it. */
@@ -175,7 +175,23 @@ public record ClusterConfig(
 
     /** This cluster as founded now. That is a third opinion, if its machines' clocks disagree when it first starts. */
     public ClusterConfig foundedNow() {
-        return withSetting(ClusterSetting.HISTORY_FOUNDED.name(), Instant.now().getEpochSecond());
+        return withSetting(ClusterSetting.HISTORY_FOUNDED.name(), Instant.now().getEpochSecond())
+                .withFirstShardMap();
+    }
+
+    /** This cluster, which has yet to start, with the map that suits its nodes. */
+    public ClusterConfig withFirstShardMap() {
+        return new ClusterConfig(
+                version,
+                secret,
+                allowFaults,
+                settings,
+                layout,
+                epoch,
+                nodes,
+                ShardMap.gathering(nodes),
+                moves,
+                restores);
     }
 
     /** A setting's value, or its default. */

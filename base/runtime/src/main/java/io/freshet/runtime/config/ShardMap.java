@@ -1,21 +1,38 @@
 package io.freshet.runtime.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.codec.Tag;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which shard of the view store has each view. Shards draw lots for a view's name, so when one joins or leaves, only
- * its own views move. A view that is made again has the same name, and so meets its predecessor's tombstone.
+ * Which shard of the view store has each view. Shards draw lots for a view's sources, and the winners draw again for its name. So a group of
+ * views is on few shards, and when a shard joins or leaves, few views move. A view that is made again over the same sources
+ * meets its predecessor's tombstone, and no other could mistake that one's frontiers for its own.
  *
  * @param version rises with each change of the map
  * @param from the shards that views are moving from; the same as {@code to} once the map is settled
  * @param sinceMoment while copying, runs that start after this moment publish to both homes of a view
+ * @param parts the views over one set of sources are on one shard in this many, and on at least two; null for on all
  */
-public record ShardMap(long version, Phase phase, List<Integer> from, List<Integer> to, long sinceMoment) {
+public record ShardMap(
+        long version,
+        Phase phase,
+        List<Integer> from,
+        List<Integer> to,
+        long sinceMoment,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer parts) {
+    private static final int SOURCES_A_PART = 3;
+
+    /** All that decides where a view is kept. */
+    public record Key(String name, List<String> sources) {}
+
     /** The stages of a move, in order. */
     public enum Phase {
         /** The old homes serve. The new ones are filled beside them, and show nothing. */
@@ -37,7 +54,18 @@ public record ShardMap(long version, Phase phase, List<Integer> from, List<Integ
     static ShardMap founding(List<NodeSpec> nodes) {
         List<Integer> shards =
                 shardsOf(nodes.stream().filter(node -> node.joined() == 0).toList());
-        return new ShardMap(0, Phase.SETTLED, shards, shards, 0);
+        return new ShardMap(0, Phase.SETTLED, shards, shards, 0, null);
+    }
+
+    /** The map for a new cluster whose sources are so many that views should keep together by them, or else null. */
+    static @Nullable ShardMap gathering(List<NodeSpec> nodes) {
+        int parts = (int) nodes.stream()
+                        .map(NodeSpec::source)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count()
+                / SOURCES_A_PART;
+        return parts < 2 ? null : new ShardMap(0, Phase.SETTLED, shardsOf(nodes), shardsOf(nodes), 0, parts);
     }
 
     /** The shards that these nodes make up, in order. */
@@ -53,36 +81,37 @@ public record ShardMap(long version, Phase phase, List<Integer> from, List<Integ
     /** Starts a move to these shards, in place of any that is still copying. Moving to the old homes calls it off. */
     public ShardMap copyingTo(List<Integer> shards, long lastMoment) {
         Check.that(phase != Phase.HANDING_OVER, "a handover can't be called off");
-        return new ShardMap(version + 1, shards.equals(from) ? Phase.SETTLED : Phase.COPYING, from, shards, lastMoment);
+        return new ShardMap(
+                version + 1, shards.equals(from) ? Phase.SETTLED : Phase.COPYING, from, shards, lastMoment, parts);
     }
 
     public ShardMap handingOver() {
-        return new ShardMap(version + 1, Phase.HANDING_OVER, from, to, sinceMoment);
+        return new ShardMap(version + 1, Phase.HANDING_OVER, from, to, sinceMoment, parts);
     }
 
     public ShardMap settled() {
-        return new ShardMap(version + 1, Phase.SETTLED, to, to, sinceMoment);
+        return new ShardMap(version + 1, Phase.SETTLED, to, to, sinceMoment, parts);
     }
 
     /** The shard that readers ask for the view. */
-    public int home(String view) {
+    public int home(Key view) {
         return phase == Phase.COPYING ? oldHome(view) : newHome(view);
     }
 
-    public int oldHome(String view) {
+    public int oldHome(Key view) {
         return draw(view, from);
     }
 
-    public int newHome(String view) {
+    public int newHome(Key view) {
         return draw(view, to);
     }
 
-    public boolean isMoving(String view) {
+    public boolean isMoving(Key view) {
         return phase != Phase.SETTLED && oldHome(view) != newHome(view);
     }
 
     /** Whether the shard keeps the view, to serve it now or soon. */
-    public boolean isKeptBy(int shard, String view) {
+    public boolean isKeptBy(int shard, Key view) {
         return shard == home(view) || shard == newHome(view);
     }
 
@@ -91,8 +120,24 @@ public record ShardMap(long version, Phase phase, List<Integer> from, List<Integ
         return Stream.concat(from.stream(), to.stream()).distinct().sorted().toList();
     }
 
-    private static int draw(String view, List<Integer> shards) {
-        long name = Hashing.hash(view.getBytes(StandardCharsets.UTF_8));
+    private List<Integer> shardsFor(List<String> sources, List<Integer> all) {
+        if (parts == null) {
+            return all;
+        }
+        long lot = hash(String.join(",", sources));
+        return all.stream()
+                .sorted(Comparator.comparingLong(shard -> Hashing.combine(lot, shard)))
+                .limit(Math.max(2, Math.ceilDiv(all.size(), parts)))
+                .toList();
+    }
+
+    private static long hash(String text) {
+        return Hashing.hash(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private int draw(Key view, List<Integer> all) {
+        List<Integer> shards = shardsFor(view.sources(), all);
+        long name = hash(view.name());
         int winner = shards.getFirst();
         for (int shard : shards) {
             winner = Hashing.combine(name, shard) > Hashing.combine(name, winner) ? shard : winner;

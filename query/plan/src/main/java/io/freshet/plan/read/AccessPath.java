@@ -1,5 +1,6 @@
 package io.freshet.plan.read;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.expr.Datum;
 import io.freshet.plan.SortKey;
 import java.util.List;
@@ -9,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AccessPath {
     AccessPath SCAN = new Scan();
 
+    @Tag(1)
     record Scan() implements AccessPath {}
 
     /** No row can pass. */
+    @Tag(2)
     record Nothing() implements AccessPath {}
 
     /** The relation's own count of its rows. */
+    @Tag(3)
     record Total() implements AccessPath {}
 
     /**
@@ -22,6 +26,7 @@ public sealed interface AccessPath {
      *
      * @param keys a value for each of the columns, and no NULL. A key may be listed twice.
      */
+    @Tag(4)
     record ByKey(List<Integer> columns, List<List<Datum>> keys) implements AccessPath {}
 
     /**
@@ -29,12 +34,14 @@ public sealed interface AccessPath {
      *
      * @param stop how much of each stretch will do, or null if all of it is needed
      */
+    @Tag(5)
     record InOrder(
             Indexes.Ordered index,
             List<Stretch> stretches,
             @Nullable Stop stop) implements AccessPath {}
 
     /** The rows of each part, even if another has given them. */
+    @Tag(6)
     record Several(List<InOrder> parts) implements AccessPath {}
 
     /**

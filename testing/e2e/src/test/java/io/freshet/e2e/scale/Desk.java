@@ -7,6 +7,7 @@ import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
+import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.Operation;
@@ -28,8 +29,8 @@ final class Desk {
 
     Desk(Env env) {
         this.env = env;
-        this.mirror = Mirror.start(env);
-        this.controller = new ControllerClient(env, _ -> {});
+        this.mirror = ForwardingMirror.start(env);
+        this.controller = new ControllerClient(env, mirror::adopt);
     }
 
     void start(Miniature lumen, int copy) {

@@ -13,6 +13,7 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
+import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -47,7 +48,7 @@ final class Clients implements Node {
         this.env = env;
         this.scenario = scenario;
         this.history = scenario.history;
-        this.mirror = Mirror.start(env);
+        this.mirror = ForwardingMirror.start(env);
         this.controller = new ControllerClient(env, mirror::adopt);
         mirror.adopt(controller.catalog());
         env.config().sources().forEach(source -> writers.put(source, SourceWriter.connect(env, source)));

@@ -24,7 +24,13 @@ class LiveChangesSimulationTest {
 
     @Test
     void everyClientSeesOneSwitchAndNoWrongRow() {
-        ClusterSimulationTest.runAll(seeds(), LiveChangesSimulationTest::run);
+        ClusterSimulationTest.runAll(seeds(), seed -> run(new Scenario(seed)));
+    }
+
+    @Test
+    void alsoWhereGatewaysForwardAndGroupsKeepToSomeShards() {
+        ClusterSimulationTest.runAll(
+                seeds().filter(seed -> seed % 11 == 1), seed -> run(new Scenario(seed, 1, Scenario::spreadOut)));
     }
 
     /** Under this limit any row that a join gives after its fill is an explosion. */
@@ -55,8 +61,7 @@ class LiveChangesSimulationTest {
         assertThat(sawEviction).hasSizeGreaterThan((int) seeds().count() / 2);
     }
 
-    private static void run(long seed) {
-        Scenario scenario = new Scenario(seed);
+    private static void run(Scenario scenario) {
         Generations generations = createViews(scenario);
         List<ChangingClients.Copy> copies =
                 Generations.NAMES.stream().map(ChangingClients.Copy::new).toList();

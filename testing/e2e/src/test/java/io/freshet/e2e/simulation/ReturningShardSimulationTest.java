@@ -7,6 +7,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.Simulation;
+import io.freshet.store.ViewRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,7 +34,9 @@ class ReturningShardSimulationTest {
                 .toList();
         int shard = voters.getFirst().shard();
         assertThat(scenario.subscribers)
-                .anyMatch(subscriber -> operator.config().shardMap().isKeptBy(shard, subscriber.view.name()));
+                .anyMatch(subscriber -> operator.config()
+                        .shardMap()
+                        .isKeptBy(shard, ViewRef.of(subscriber.view).key()));
         List<SimDisk> disks =
                 voters.stream().map(voter -> sim.node(voter.name()).disk()).toList();
         List<SimDisk.Copy> withViews = disks.stream().map(SimDisk::copy).toList();

@@ -19,8 +19,10 @@ import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.ShardMap;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
@@ -134,6 +136,15 @@ final class Scenario {
             commit(source, change("INSERT INTO " + source + ".ledger VALUES (1, '0')", new byte[0]));
         }
         loaded = true;
+    }
+
+    /** The cluster with four gateways, which forward to owners, and four shards, of which each group uses two. */
+    static ClusterConfig spreadOut(ClusterConfig usual) {
+        ClusterConfig wide = usual.withNodes(
+                SimClusters.of(SOURCES, 4, usual.names(Role.WORKER).size(), 4).nodes());
+        List<Integer> shards = wide.shardMap().shards();
+        return wide.with(new Membership(
+                0, wide.nodes(), new ShardMap(0, ShardMap.Phase.SETTLED, shards, shards, 0, 2), null, null));
     }
 
     Node startNode(Env env) {

@@ -209,7 +209,7 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
                 && members.stream().anyMatch(member -> member.run().start().seq() <= map.sinceMoment())
                 && views.stream()
                         .flatMap(id -> catalog.view(id).stream())
-                        .anyMatch(view -> map.isMoving(ViewRef.of(view).name()));
+                        .anyMatch(view -> map.isMoving(ViewRef.of(view).key()));
     }
 
     /** Whether no run has got past its first fill, so that little is lost by stopping them all. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The updates that wait for one reader. It gives way in three stages: a short queue of shared updates; then one sum of
  * all later ones; and when even that is too big, or all readers together have too much, nothing, until the reader has emptied it and resumes from history.
  */
-final class Mailbox {
+public final class Mailbox {
     private static final int MAX_QUEUED = 64;
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final long MAX_MERGED_BYTES = 1 << 20;
@@ -36,8 +36,8 @@ final class Mailbox {
     private boolean readerWaits = true;
 
     /** An update in its place in the stream, perhaps still being computed. */
-    record Entry(CompletableFuture<Update> update, long bytes) {
-        static Entry of(Update update) {
+    public record Entry(CompletableFuture<Update> update, long bytes) {
+        public static Entry of(Update update) {
             return new Entry(CompletableFuture.completedFuture(update), Batches.byteSize(update.changes()));
         }
 
@@ -52,21 +52,21 @@ final class Mailbox {
     private record Merged(Moment moment, RowBag changes) {}
 
     /** Calls {@code onEmptied} on the reader's thread, once it has pulled all that came before a refused update. */
-    Mailbox(Backlog backlog, Runnable onReady, Runnable onEmptied) {
+    public Mailbox(Backlog backlog, Runnable onReady, Runnable onEmptied) {
         this.backlog = backlog;
         this.onReady = onReady;
         this.onEmptied = onEmptied;
     }
 
     /** Returns false if there is no room, and then must be offered nothing until it has been emptied. */
-    boolean offer(Entry entry) {
+    public boolean offer(Entry entry) {
         boolean accepted = add(entry);
         signal();
         return accepted;
     }
 
     /** Ends the stream after the updates so far. */
-    void end(SqlError error) {
+    public void end(SqlError error) {
         synchronized (this) {
             end = error;
         }
@@ -84,8 +84,7 @@ final class Mailbox {
         onReady.run();
     }
 
-    @Nullable
-    Update poll() {
+    public @Nullable Update poll() {
         Merged sum;
         synchronized (this) {
             if (!queue.isEmpty() || merged == null) {
@@ -154,7 +153,7 @@ final class Mailbox {
     }
 
     /** Forgets everything, once the reader has gone. */
-    synchronized void discard() {
+    public synchronized void discard() {
         queue.clear();
         queuedBytes = 0;
         merged = null;

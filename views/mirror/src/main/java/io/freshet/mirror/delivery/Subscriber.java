@@ -34,6 +34,9 @@ public final class Subscriber implements Subscription, Request {
     /** Checks are put off to multiples of up to this, about 17 ms, so that one wake-up serves many subscribers. */
     private static final long CHECK_GRID_NANOS = 1 << 24;
 
+    private static final String AMBIGUOUS =
+            "an earlier view of that name may have published it, or the view's rows were corrected since";
+
     private final Env env;
     private final SubscriptionRequest request;
     private final Function<ViewRef, ShardFeed> feeds;
@@ -50,14 +53,23 @@ public final class Subscriber implements Subscription, Request {
     private @Nullable Moment sent;
     private long sentNanos;
     private @Nullable Timer timer;
+    /** Whether it comes from another mirror, and has yet to join an audience here. */
+    private boolean isArriving;
+
+    private volatile boolean canMove = true;
     private boolean due;
     private boolean ended;
     private volatile boolean closed;
 
-    /** A subscription that has yet to {@link #start}. {@code feeds} is asked on the loop. */
+    /**
+     * A subscription that has yet to {@link #start}. {@code feeds} is asked on the loop.
+     *
+     * @param had how far another mirror has served it, or null
+     */
     public Subscriber(
             Env env,
             SubscriptionRequest request,
+            @Nullable Moment had,
             Function<ViewRef, ShardFeed> feeds,
             Backlog backlog,
             Runnable onReady) {
@@ -65,8 +77,15 @@ public final class Subscriber implements Subscription, Request {
         this.request = request;
         this.feeds = feeds;
         this.definition = request.view();
+        this.sent = had;
+        this.isArriving = had != null;
         this.mailbox = new Mailbox(backlog, onReady, () -> env.execute(this::start));
         this.intervalNanos = request.progressInterval().toNanos();
+    }
+
+    /** Whether another mirror could carry it on from the updates so far. Any thread may ask. */
+    public boolean canMove() {
+        return canMove;
     }
 
     /** Asks to join the view's audience, at first or after falling behind. */
@@ -144,6 +163,13 @@ public final class Subscriber implements Subscription, Request {
         ViewDef next = present;
         if (after != null && handover == null) {
             next = sent == null ? Handover.publisherOf(after, present, catalog) : definition;
+        }
+        if (isArriving && sent != null && handover == null) {
+            next = catalog.definitionAt(present, sent.seq());
+            if (!next.isShownAt(sent)) {
+                refuse(after, "it belongs to an earlier definition, which is no longer kept");
+                return true;
+            }
         }
         if (next.id() == definition.id()) {
             return false;
@@ -270,7 +296,9 @@ public final class Subscriber implements Subscription, Request {
 
     /** Whether the client's own frontier will do. If not, the subscription has been refused. */
     private boolean mayResume(FollowedView followed, Moment moment, Frontier after) {
-        String refusal = sent == null ? whyNotResumable(followed, moment, after) : null;
+        String refusal = sent == null
+                ? whyNotResumable(followed, moment, after)
+                : isArriving && followed.isAmbiguous(after) ? AMBIGUOUS : null;
         if (refusal != null) {
             refuse(after, refusal);
         }
@@ -285,7 +313,7 @@ public final class Subscriber implements Subscription, Request {
                     : "it belongs to an earlier definition, which had other columns or is no longer kept";
         }
         if (followed.isAmbiguous(after)) {
-            return "an earlier view of that name may have published it, or the view's rows were corrected since";
+            return AMBIGUOUS;
         }
         if (!after.sources().equals(moment.frontier().sources())) {
             return "the view's frontiers name the sources " + moment.frontier().sources();
@@ -303,6 +331,8 @@ public final class Subscriber implements Subscription, Request {
     private void join(FollowedView followed, Moment moment, long had, Supplier<Query> first) {
         Audience joined = followed.watcher(Audience.class, of -> new Audience(env, of));
         audience = joined;
+        isArriving = false;
+        canMove = !followed.isAmbiguous(moment.frontier());
         due = intervalNanos == 0;
         joined.setDue(this, due);
         checkAfter(due ? REPEAT_NANOS : intervalNanos);

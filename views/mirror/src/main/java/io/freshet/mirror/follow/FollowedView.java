@@ -170,13 +170,14 @@ public final class FollowedView {
         return recall.wishes() > wishes && awaitingRecall.add(entry);
     }
 
+    boolean isWatched() {
+        return watcher != null && watcher.isInUse();
+    }
+
     /** Clears out abandoned requests, and returns how long it is since anybody needed the view. */
     long sweep() {
         waiting.removeIf(entry -> entry.request.isAbandoned());
-        if (!waiting.isEmpty()
-                || !awaitingRecall.isEmpty()
-                || history.isPinned()
-                || (watcher != null && watcher.isInUse())) {
+        if (!waiting.isEmpty() || !awaitingRecall.isEmpty() || history.isPinned() || isWatched()) {
             usedNanos = env.nanoTime();
         }
         return env.nanoTime() - usedNanos;

@@ -36,7 +36,7 @@ public final class MirrorLoops {
     public ShardFeeds of(ViewRef view) {
         return byView.computeIfAbsent(view.id(), _ -> {
             ShardMap map = env.config().shardMap();
-            return loops.get(map.shards().indexOf(map.home(view.name())) % loops.size());
+            return loops.get(map.shards().indexOf(map.home(view.key())) % loops.size());
         });
     }
 

@@ -4,7 +4,6 @@ import io.freshet.consensus.client.LeaderLink;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.Timer;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.protocol.FencingToken;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * and serves every request that came before it was sent.
  */
 public final class ShardFeed {
-    private static final Duration SWEEP = Duration.ofSeconds(1);
+
     private static final Duration UNFOLLOW_AFTER = Duration.ofMinutes(5);
+    private static final Duration UNFOLLOW_UNOWNED_AFTER = Duration.ofSeconds(20);
     private static final int MAX_DROPS_REMEMBERED = 100_000;
 
     private final Env env;
@@ -45,7 +46,7 @@ public final class ShardFeed {
     private final Map<FencingToken, SequencedSet<FollowedView>> riders = new HashMap<>();
     private final Map<FollowedView, FencingToken> tokens = new HashMap<>();
     private final LongLinkedOpenHashSet dropped;
-    private final Timer sweeper;
+
     private final Supplier<Catalog> catalog;
 
     private Set<FollowedView> confirming = new LinkedHashSet<>();
@@ -69,7 +70,6 @@ public final class ShardFeed {
         this.env = env;
         this.pins = pins;
         this.link = new LeaderLink<>(env, voters, Feed.PROTOCOL, new Session());
-        this.sweeper = env.every(SWEEP, this::sweep);
     }
 
     /**
@@ -101,13 +101,17 @@ public final class ShardFeed {
 
     /** Ends everything that depends on a dropped view, now or later. */
     public void forget(long id) {
-        if (dropped.add(id) && dropped.size() > MAX_DROPS_REMEMBERED) {
-            dropped.removeFirstLong();
-        }
+        remember(dropped, id);
         FollowedView view = byId.get(id);
         if (view != null) {
             unfollow(view);
             view.onDropped();
+        }
+    }
+
+    static void remember(LongLinkedOpenHashSet dropped, long id) {
+        if (dropped.add(id) && dropped.size() > MAX_DROPS_REMEMBERED) {
+            dropped.removeFirstLong();
         }
     }
 
@@ -125,9 +129,11 @@ public final class ShardFeed {
         }
     }
 
-    void close() {
-        sweeper.cancel();
-        link.close();
+    boolean closeIfUnused() {
+        if (byHandle.isEmpty()) {
+            link.close();
+        }
+        return byHandle.isEmpty();
     }
 
     void onCatalog() {
@@ -252,9 +258,11 @@ public final class ShardFeed {
         }
     }
 
-    private void sweep() {
+    void sweep(Predicate<ViewRef> isOwned) {
         for (FollowedView view : List.copyOf(byHandle.values())) {
-            if (view.sweep() > UNFOLLOW_AFTER.toNanos()) {
+            long unused = view.sweep();
+            if (unused > UNFOLLOW_AFTER.toNanos()
+                    || (unused > UNFOLLOW_UNOWNED_AFTER.toNanos() && !isOwned.test(view.ref()))) {
                 unfollow(view);
             }
         }

@@ -3,16 +3,20 @@ package io.freshet.mirror.follow;
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** One loop's feed from each shard of the view store. A view that moves takes its rows, readers and subscribers along. */
+/** One loop's feed from each shard whose views it follows. A view that moves takes its rows, readers and subscribers along. */
 public final class ShardFeeds {
+    private static final Duration SWEEP = Duration.ofSeconds(1);
+    private static final Duration REVIEW = Duration.ofMillis(200);
+
     private final Env env;
     private final Pins pins = new Pins();
     private final int loops;
@@ -26,6 +30,9 @@ public final class ShardFeeds {
     private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet();
 
     private ShardMap map;
+    private Owners viewOwners;
+    private @Nullable MirrorMemory memory;
+    private volatile List<Integer> silentShards = List.of();
     private Catalog catalog = Catalog.empty(List.of());
 
     ShardFeeds(Env env, int loops, Map<Long, ShardFeeds> owners) {
@@ -33,6 +40,7 @@ public final class ShardFeeds {
         this.loops = loops;
         this.owners = owners;
         this.map = env.config().shardMap();
+        this.viewOwners = new Owners(env.config());
     }
 
     public Env env() {
@@ -43,18 +51,37 @@ public final class ShardFeeds {
         return pins;
     }
 
-    /** Connects to the shards. Call it on the loop, before anything else. */
+    /** Any thread may ask. */
+    public List<Integer> silentShards() {
+        return silentShards;
+    }
+
+    /** Call it on the loop, before anything else. */
     void start() {
-        MirrorMemory memory =
-                new MirrorMemory(env, loops, () -> feeds.values().stream().flatMap(ShardFeed::views));
-        env.onMembership(() -> followMembership(memory));
-        followMembership(memory);
+        memory = new MirrorMemory(env, loops, () -> feeds.values().stream().flatMap(ShardFeed::views));
+        env.onMembership(this::followMembership);
+        followMembership();
+        env.every(
+                REVIEW,
+                () -> silentShards = feeds.entrySet().stream()
+                        .filter(feed -> !feed.getValue().isResponsive())
+                        .map(Map.Entry::getKey)
+                        .toList());
+        env.every(SWEEP, this::sweep);
     }
 
     public ShardFeed of(ViewRef view) {
         // Subscribers bring a replaced view's next definition here.
         owners.putIfAbsent(view.id(), this);
-        return Check.notNull(feeds.get(map.home(view.name())), "the feed of a view's shard");
+        return feeds.computeIfAbsent(
+                map.home(view.key()),
+                shard -> new ShardFeed(
+                        env,
+                        env.config().storeVoters(shard),
+                        pins,
+                        Check.notNull(memory, "the memory"),
+                        dropped,
+                        () -> catalog));
     }
 
     void adopt(Catalog next) {
@@ -69,32 +96,34 @@ public final class ShardFeeds {
     /** Ends everything that depends on a dropped view, now or later. */
     private void forget(long view) {
         owners.remove(view);
+        ShardFeed.remember(dropped, view);
         feeds.values().forEach(feed -> feed.forget(view));
     }
 
-    /** The views that it has the contents of. */
-    List<WarmUp.Followed> inUse() {
+    /** Of the views that it has the contents of, those that this gateway owns. */
+    List<WarmUp.Followed> inUse(String gateway, boolean onlySubscribed) {
         return feeds.values().stream()
                 .flatMap(ShardFeed::views)
-                .filter(view -> view.moment() != null)
+                .filter(view -> view.moment() != null
+                        && (!onlySubscribed || view.isWatched())
+                        && viewOwners.include(gateway, view.ref()))
                 .flatMap(view -> catalog.view(view.ref().id()).stream()
                         .map(definition -> new WarmUp.Followed(
                                 view.ref(), view.firstIndex().places(), definition.types())))
                 .toList();
     }
 
-    private void followMembership(MirrorMemory memory) {
-        ClusterConfig config = env.config();
-        map = config.shardMap();
-        List<Integer> shards = map.shards();
-        shards.forEach(shard -> feeds.computeIfAbsent(
-                shard, _ -> new ShardFeed(env, config.storeVoters(shard), pins, memory, dropped, () -> catalog)));
-        new TreeMap<>(feeds).forEach((shard, feed) -> {
-            feed.rehome(this::of);
-            if (!shards.contains(shard)) {
-                feed.close();
-                feeds.remove(shard);
-            }
-        });
+    private void sweep() {
+        feeds.values()
+                .forEach(
+                        feed -> feed.sweep(view -> viewOwners.include(env.self().name(), view)));
+        feeds.values().removeIf(ShardFeed::closeIfUnused);
+    }
+
+    private void followMembership() {
+        map = env.config().shardMap();
+        viewOwners = new Owners(env.config());
+        List.copyOf(feeds.values()).forEach(feed -> feed.rehome(this::of));
+        feeds.values().removeIf(ShardFeed::closeIfUnused);
     }
 }

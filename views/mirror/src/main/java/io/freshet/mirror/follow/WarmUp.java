@@ -14,19 +14,21 @@ import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * Has a new gateway follow the views that the next one does, before that one's clients come. Fetching them all at their
- * first use would keep every reader waiting for seconds.
+ * Has a new gateway follow those of its views that others do, before clients come. Fetching them all at their first use would
+ * keep every reader waiting for seconds. Where views have owners it goes on, so that each owner is ready for the other's subscribers.
  */
 public final class WarmUp {
-    private static final Protocol<Ask, InUse> PROTOCOL = Protocol.of("mirror.in-use", 1, Ask.class, InUse.class);
+    private static final Protocol<Ask, InUse> PROTOCOL = Protocol.of("mirror.in-use", 2, Ask.class, InUse.class);
     private static final Duration ASK_TIMEOUT = Duration.ofMillis(500);
 
     /** A view that is still being filled has nothing to fetch. */
@@ -37,7 +39,9 @@ public final class WarmUp {
     /** Few enough that a view which a client asks for meanwhile is not long behind them. */
     private static final int AT_A_TIME = 8;
 
-    private record Ask() {}
+    private static final Duration REPEAT = Duration.ofSeconds(5);
+
+    private record Ask(String gateway, boolean onlySubscribed) {}
 
     private record InUse(List<Followed> views) {}
 
@@ -47,7 +51,9 @@ public final class WarmUp {
     private final Env env;
     private final MirrorLoops loops;
     private final Runnable onDone;
-    private final Queue<Followed> left = new ArrayDeque<>();
+    private final SequencedMap<Long, Followed> left = new LinkedHashMap<>();
+    private final Map<String, CallClient<Ask, InUse>> peers = new TreeMap<>();
+    private int asking;
     private int fetching;
 
     private WarmUp(Env env, MirrorLoops loops, Runnable onDone) {
@@ -61,41 +67,63 @@ public final class WarmUp {
         Calls.serve(
                 env.network(),
                 PROTOCOL,
-                (_, reply) -> gather(
-                        loops.all(), new ArrayList<>(), views -> env.execute(() -> reply.accept(new InUse(views)))));
-        List<String> gateways = env.config().names(Role.GATEWAY);
-        String next = gateways.get((gateways.indexOf(env.self().name()) + 1) % gateways.size());
+                (ask, reply) -> gather(
+                        ask,
+                        loops.all(),
+                        new ArrayList<>(),
+                        views -> env.execute(() -> reply.accept(new InUse(views)))));
         WarmUp warmUp = new WarmUp(env, loops, onDone);
-        if (next.equals(env.self().name())) {
-            onDone.run();
-            return;
-        }
-        CallClient<Ask, InUse> peer = new CallClient<>(env, next, PROTOCOL);
-        peer.call(new Ask(), ASK_TIMEOUT, outcome -> {
-            peer.close();
-            if (outcome instanceof Outcome.Done<InUse>(InUse answer)) {
-                warmUp.left.addAll(answer.views());
+        warmUp.ask(false);
+        env.schedule(LIMIT, warmUp.left::clear);
+        env.every(REPEAT, () -> {
+            if (env.config().active(Role.GATEWAY).size() > Owners.COUNT && warmUp.fetching == 0) {
+                warmUp.ask(true);
             }
-            env.schedule(LIMIT, warmUp.left::clear);
-            warmUp.proceed();
         });
     }
 
+    private void ask(boolean onlySubscribed) {
+        String self = env.self().name();
+        List<String> others = env.config().names(Role.GATEWAY).stream()
+                .filter(name -> !name.equals(self))
+                .toList();
+        peers.forEach((name, peer) -> {
+            if (!others.contains(name)) {
+                peer.close();
+            }
+        });
+        peers.keySet().retainAll(others);
+        asking += others.size();
+        for (String other : others) {
+            peers.computeIfAbsent(other, _ -> new CallClient<>(env, other, PROTOCOL))
+                    .call(new Ask(self, onlySubscribed), ASK_TIMEOUT, outcome -> {
+                        asking--;
+                        if (outcome instanceof Outcome.Done<InUse>(InUse answer)) {
+                            answer.views()
+                                    .forEach(followed ->
+                                            left.putIfAbsent(followed.view().id(), followed));
+                        }
+                        proceed();
+                    });
+        }
+        proceed();
+    }
+
     /** Visits the loops in turn, and calls back on the last. */
-    private static void gather(List<ShardFeeds> loops, List<Followed> views, Consumer<List<Followed>> then) {
+    private static void gather(Ask ask, List<ShardFeeds> loops, List<Followed> views, Consumer<List<Followed>> then) {
         if (loops.isEmpty()) {
             then.accept(views);
             return;
         }
         loops.getFirst().env().execute(() -> {
-            views.addAll(loops.getFirst().inUse());
-            gather(loops.subList(1, loops.size()), views, then);
+            views.addAll(loops.getFirst().inUse(ask.gateway(), ask.onlySubscribed()));
+            gather(ask, loops.subList(1, loops.size()), views, then);
         });
     }
 
     private void proceed() {
         while (fetching < AT_A_TIME && !left.isEmpty()) {
-            Followed next = left.remove();
+            Followed next = left.pollFirstEntry().getValue();
             Fetch fetch = new Fetch();
             fetching++;
             env.schedule(PATIENCE, fetch::end);
@@ -104,7 +132,7 @@ public final class WarmUp {
                     .execute(() -> loop.of(next.view())
                             .submit(next.view(), new KeyColumns(next.columns(), next.types()), fetch));
         }
-        if (fetching == 0) {
+        if (fetching == 0 && asking == 0) {
             onDone.run();
         }
     }

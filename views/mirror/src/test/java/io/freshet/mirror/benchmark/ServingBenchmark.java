@@ -2,6 +2,7 @@ package io.freshet.mirror.benchmark;
 
 import io.freshet.core.Frontier;
 import io.freshet.mirror.Mirror;
+import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.real.NettyEnv;
 import io.freshet.store.StoreAdmin;
@@ -162,7 +163,8 @@ public final class ServingBenchmark {
     }
 
     private Mirror startMirror() {
-        return CompletableFuture.supplyAsync(() -> Mirror.start(env), env).join();
+        return CompletableFuture.supplyAsync(() -> ForwardingMirror.start(env), env)
+                .join();
     }
 
     private Env fork(String name) {

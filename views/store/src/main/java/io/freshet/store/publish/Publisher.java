@@ -60,7 +60,7 @@ public final class Publisher {
         ShardMap map = config.shardMap();
         for (int shard : map.shards()) {
             long[] ids = views.stream()
-                    .filter(view -> map.isKeptBy(shard, view.name()))
+                    .filter(view -> map.isKeptBy(shard, view.key()))
                     .mapToLong(ViewRef::id)
                     .toArray();
             if (ids.length > 0) {
@@ -201,7 +201,7 @@ public final class Publisher {
         ShardMap map = env.config().shardMap();
         for (ShardPublisher shard : List.copyOf(shards)) {
             views.stream()
-                    .filter(view -> !map.isKeptBy(shard.shard(), view.name()))
+                    .filter(view -> !map.isKeptBy(shard.shard(), view.key()))
                     .forEach(view -> shard.drop(view.id()));
             if (shard.status().views() == 0) {
                 shard.close();

@@ -46,7 +46,8 @@ class ShardTest {
 
     @BeforeEach
     void fillBothViewsAtTen() {
-        apply(new Command.Declare(1, List.of(new ViewRef(A, "a"), new ViewRef(B, "b")), List.of(), Command.Moves.NONE));
+        apply(new Command.Declare(
+                1, List.of(new ViewRef(A, "a", null), new ViewRef(B, "b", null)), List.of(), Command.Moves.NONE));
         token = acquire(null, A, B);
         assertThat(apply(new Command.Apply(token, 0, at(10), true, 0, 1, List.of(delta(A, 1, 2), delta(B, 5)))))
                 .isEqualTo(APPLIED);
@@ -232,8 +233,8 @@ class ShardTest {
 
     @Test
     void aDropLeavesATombstoneAndAnOldCatalogCannotUndoIt() {
-        apply(new Command.Declare(3, List.of(new ViewRef(B, "b")), List.of(), Command.Moves.NONE));
-        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a")), List.of(), Command.Moves.NONE)))
+        apply(new Command.Declare(3, List.of(new ViewRef(B, "b", null)), List.of(), Command.Moves.NONE));
+        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a", null)), List.of(), Command.Moves.NONE)))
                 .isEqualTo(ALREADY);
 
         assertThat(shard.directory().wasDropped(A)).isTrue();
@@ -246,26 +247,26 @@ class ShardTest {
     void aViewThatMovesAwayIsNotDroppedAndSaysHowFarItGot() {
         step(token, 10, 11);
         apply(new Command.Declare(
-                1, List.of(new ViewRef(B, "b")), List.of(), new Command.Moves(2, new long[0], new long[] {A})));
+                1, List.of(new ViewRef(B, "b", null)), List.of(), new Command.Moves(2, new long[0], new long[] {A})));
 
         assertThat(shard.directory().find(A)).isNull();
         assertThat(shard.directory().wasDropped(A)).isFalse();
         assertThat(shard.directory().legacy().tombstones()).isEmpty();
         assertThat(shard.directory().legacy().departures())
-                .containsExactly(new ShardHandover.Departure(new ViewRef(A, "a"), 11, at(11).frontier()));
-        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a")), List.of(), Command.Moves.NONE)))
+                .containsExactly(new ShardHandover.Departure(new ViewRef(A, "a", null), 11, at(11).frontier()));
+        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a", null)), List.of(), Command.Moves.NONE)))
                 .isEqualTo(ALREADY);
     }
 
     @Test
     void aViewThatArrivesIsShownOnlyOnceItIsAsNewAsItsOldHomeLeftIt() {
-        List<ViewRef> both = List.of(new ViewRef(A, "a"), new ViewRef(B, "b"));
+        List<ViewRef> both = List.of(new ViewRef(A, "a", null), new ViewRef(B, "b", null));
         apply(new Command.Declare(1, both, List.of(), new Command.Moves(2, new long[] {A}, new long[0])));
         assertThat(shard.published(shard.directory().find(A))).isNull();
 
         List<ShardHandover.Departure> departures = List.of(
-                new ShardHandover.Departure(new ViewRef(A, "a"), 12, at(12).frontier()),
-                new ShardHandover.Departure(new ViewRef(3, "dropped_meanwhile"), 12, at(12).frontier()));
+                new ShardHandover.Departure(new ViewRef(A, "a", null), 12, at(12).frontier()),
+                new ShardHandover.Departure(new ViewRef(3, "dropped_meanwhile", null), 12, at(12).frontier()));
         ShardHandover legacy =
                 new ShardHandover(departures, new TreeMap<>(Map.of("a", Tombstones.NONE.with(at(4).frontier()))));
         assertThat(apply(new Command.Inherit(1, legacy))).isEqualTo(new Result.Contested());

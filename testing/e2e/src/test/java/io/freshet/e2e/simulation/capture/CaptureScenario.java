@@ -11,6 +11,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Exprs;
 import io.freshet.mirror.Mirror;
+import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
@@ -113,7 +114,7 @@ final class CaptureScenario {
         start(Role.STORE, StoreNode::start);
         start(Role.WORKER, WorkerNode::start);
         client = sim.tool("client");
-        mirror = Mirror.start(client);
+        mirror = ForwardingMirror.start(client);
         controller = new ControllerClient(client, mirror::adopt);
         await(controller.changeCatalog(changes));
     }

@@ -1,0 +1,9 @@
+# Ten times Lumen
+
+## The questions for real machines
+
+One copy takes 11 cores and its driver 3, so ten don't fit on 32. Three questions can't be answered on one machine:
+
+1. What does one copy cost when its packets cross a network, with TLS? That is the figure that ten copies are held to, and it says how many machines they need. It takes ten small machines.
+2. Do ten copies keep a p99 of 250 ms with clients on any gateway, at 11 times that cost, and through a lost machine and a lost zone?
+3. Does a run that lives in one process work on several machines at all? It has only run on one.

@@ -1,0 +1,134 @@
+package io.freshet.mirror.forward;
+
+import io.freshet.core.Moment;
+import io.freshet.mirror.Update;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The link to one gateway as an owner, and the calls that are open on it. Ticks are counted, so that a pause here is not blamed on it. */
+final class OwnerLink implements Link.Listener<Forwarding.Reply> {
+    private static final int SILENT_TICKS = 6;
+    /** A new process takes this long over its first handshakes. */
+    private static final int FIRST_TICKS = 20;
+
+    private static final int STALE_TICKS = 30;
+    private static final int BEHIND_TICKS = 10;
+
+    /** From best to worst. */
+    enum Fitness {
+        GOOD,
+        /** It is warming up, or doesn't hear the shard. */
+        POOR,
+        GONE
+    }
+
+    private final Env env;
+    private final String gateway;
+    private final Forwarder forwarder;
+    private final Long2ObjectMap<Call> calls = new Long2ObjectOpenHashMap<>();
+    private final IdentityHashMap<Call, Long> ids = new IdentityHashMap<>();
+    private Link<Forwarding.Request> link;
+    private Forwarding.@Nullable Pulse pulse;
+    private long lastId;
+
+    private int quietTicks = SILENT_TICKS - FIRST_TICKS;
+    /** The version of the catalog that it is expected to reach next, and for how long it has not. */
+    private long dueVersion = -1;
+
+    private int behindTicks;
+
+    OwnerLink(Env env, String gateway, Forwarder forwarder) {
+        this.env = env;
+        this.gateway = gateway;
+        this.forwarder = forwarder;
+        this.link = env.network().connect(gateway, Forwarding.PROTOCOL, this);
+    }
+
+    Fitness fitnessFor(int shard) {
+        if (quietTicks >= SILENT_TICKS || behindTicks >= BEHIND_TICKS) {
+            return Fitness.GONE;
+        }
+        return pulse == null || pulse.isWarmingUp() || pulse.silentShards().contains(shard)
+                ? Fitness.POOR
+                : Fitness.GOOD;
+    }
+
+    void open(Call call) {
+
+        calls.put(++lastId, call);
+        ids.put(call, lastId);
+        link.send(new Forwarding.Request(
+                lastId, Math.max(call.catalogVersion(), forwarder.catalogVersion()), call.wish()));
+    }
+
+    /** Nothing more is heard of the call. */
+    void cancel(Call call) {
+        Long id = ids.remove(call);
+        if (id != null && calls.remove(id.longValue()) != null) {
+            link.send(new Forwarding.Request(id, 0, new Forwarding.Cancel()));
+        }
+    }
+
+    void tick() {
+        if (pulse == null || pulse.catalogVersion() >= Math.min(dueVersion, forwarder.catalogVersion())) {
+            dueVersion = forwarder.catalogVersion();
+            behindTicks = 0;
+        }
+        behindTicks++;
+        if (++quietTicks >= (link.isOpen() ? STALE_TICKS : 2 * SILENT_TICKS)) {
+            close();
+            link = env.network().connect(gateway, Forwarding.PROTOCOL, this);
+            forwarder.askAgain(this);
+        }
+    }
+
+    void close() {
+        link.close();
+        calls.clear();
+        ids.clear();
+
+        quietTicks = SILENT_TICKS;
+    }
+
+    @Override
+    public void onMessage(Forwarding.Reply reply) {
+        quietTicks = 0;
+        switch (reply) {
+            case Forwarding.Pulse latest -> pulse = latest;
+            case Forwarding.Updates updates -> deliver(updates);
+            case Forwarding.Ended(long id, Forwarding.Ending ending) -> {
+                Call call = calls.remove(id);
+                if (call != null) {
+                    forwarder.close(call);
+                    call.onEnd(ending);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        close();
+        forwarder.reviewRoutes();
+    }
+
+    private void deliver(Forwarding.Updates updates) {
+        long now = env.nanoTime();
+        for (Forwarding.Delivery delivery : updates.deliveries()) {
+            Moment moment = updates.moments().get(delivery.moment());
+            Update update = delivery.changes() == null
+                    ? null
+                    : new Update(moment, delivery.changes(), delivery.changes().isEmpty() ? Update.UNTIMED : now);
+            for (long id : delivery.ids()) {
+                Call call = calls.get(id);
+                if (call != null) {
+                    call.onDelivery(moment, update, pulse == null ? 0 : pulse.catalogVersion());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.freshet.mirror.forward;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.row.RowBatch;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.mirror.Update;
+import io.freshet.mirror.delivery.Subscriber;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.store.rows.Batches;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the subscriptions of one other gateway, and sends their updates in few messages. An update that several share goes
+ * once. While the link is full they are not read, and so give way as for any slow reader.
+ */
+final class UpdateSender {
+    private static final long MAX_UPDATE_BYTES = 8 << 20;
+
+    private final Env env;
+    private final OwnMirror own;
+    private final Link<Forwarding.Reply> link;
+    private final Executor beforeNextSend;
+    private final BiConsumer<Long, Forwarding.Ending> onEnd;
+    private final Set<Stream> streams = new LinkedHashSet<>();
+    private final SequencedSet<Stream> ready = new LinkedHashSet<>();
+
+    private final List<Moment> moments = new ArrayList<>();
+    private final List<Forwarding.Delivery> deliveries = new ArrayList<>();
+    private IdentityHashMap<Update, Forwarding.Delivery> shareable = new IdentityHashMap<>();
+    private long bytes;
+    private long toldVersion = -1;
+    private int pulses;
+
+    UpdateSender(
+            Env env,
+            OwnMirror own,
+            Link<Forwarding.Reply> link,
+            Executor beforeNextSend,
+            BiConsumer<Long, Forwarding.Ending> onEnd) {
+        this.env = env;
+        this.own = own;
+        this.link = link;
+        this.beforeNextSend = beforeNextSend;
+        this.onEnd = onEnd;
+    }
+
+    /** Returns what ends the subscription. */
+    Runnable subscribe(long id, Forwarding.Subscribe request, ViewDef view) {
+        Stream stream = new Stream(id, request, view);
+        streams.add(stream);
+        return stream::close;
+    }
+
+    /** Also tells quiet subscribers' gateway how far their views have come, since it measures their lag. */
+    void pulse() {
+        if (link.isWritable()) {
+            pulses++;
+            tellCatalog();
+            streams.forEach(Stream::tellIfQuiet);
+            flush();
+        }
+    }
+
+    void send() {
+        while (!ready.isEmpty() && link.isWritable()) {
+            // A round takes one update of each. To share across rounds could put a subscriber's in the wrong order.
+            for (int left = ready.size(); left > 0 && !ready.isEmpty() && link.isWritable(); left--) {
+                ready.removeFirst().sendNext();
+            }
+            stopSharing();
+        }
+        flush();
+    }
+
+    private void stopSharing() {
+        if (!shareable.isEmpty()) {
+            shareable = new IdentityHashMap<>();
+        }
+    }
+
+    private Forwarding.Delivery add(long id, Moment moment, @Nullable List<RowBatch> changes) {
+        if (moments.isEmpty() || !moments.getLast().equals(moment)) {
+            moments.add(moment);
+        }
+        Forwarding.Delivery delivery =
+                new Forwarding.Delivery(new ArrayList<>(List.of(id)), moments.size() - 1, changes);
+        deliveries.add(delivery);
+        bytes += changes == null ? 0 : Batches.byteSize(changes);
+        return delivery;
+    }
+
+    private void flush() {
+        if (deliveries.isEmpty()) {
+            return;
+        }
+        Forwarding.Updates updates = new Forwarding.Updates(List.copyOf(moments), List.copyOf(deliveries));
+        moments.clear();
+        deliveries.clear();
+        stopSharing();
+        bytes = 0;
+        // Whoever carries these subscriptions on must know which definition each moment belongs to.
+        if (toldVersion < own.offeredVersion()) {
+            tellCatalog();
+        }
+        link.send(updates);
+    }
+
+    private void tellCatalog() {
+        Forwarding.Pulse pulse = own.pulse();
+        toldVersion = pulse.catalogVersion();
+        link.send(pulse);
+    }
+
+    private final class Stream {
+        private final long id;
+        private final Subscriber subscriber;
+        private final Gathering gathering = new Gathering(env, link, MAX_UPDATE_BYTES);
+        private int toldAtPulse;
+        private boolean isGathering;
+        private boolean closed;
+
+        Stream(long id, Forwarding.Subscribe request, ViewDef view) {
+            Runnable wake = this::wake;
+            this.id = id;
+            this.subscriber = own.mirror()
+                    .subscribe(
+                            new SubscriptionRequest(
+                                    view,
+                                    request.filter(),
+                                    request.after(),
+                                    request.atLeast(),
+                                    Duration.ofNanos(request.intervalNanos())),
+                            request.had(),
+                            () -> beforeNextSend.execute(wake));
+        }
+
+        void close() {
+            closed = true;
+            streams.remove(this);
+            ready.remove(this);
+            gathering.abandon();
+            subscriber.close();
+        }
+
+        void tellIfQuiet() {
+            Moment latest = pulses - toldAtPulse < 2 ? null : subscriber.latest();
+            if (latest != null) {
+                toldAtPulse = pulses;
+                var _ = add(id, latest, null);
+            }
+        }
+
+        void sendNext() {
+            Update update;
+            try {
+                update = subscriber.poll();
+            } catch (SqlException e) {
+                end(new Forwarding.Failed(e.error()));
+                return;
+            }
+            if (update == null) {
+                return;
+            }
+            toldAtPulse = pulses;
+            Forwarding.Delivery same = shareable.get(update);
+            if (!subscriber.canMove()) {
+                end(new Forwarding.Declined());
+            } else if (same != null) {
+                same.ids().add(id);
+                wake();
+            } else {
+                isGathering = true;
+                gathering.gather(update.changes(), rows -> take(update, rows));
+            }
+        }
+
+        private void take(Update update, @Nullable List<RowBatch> rows) {
+            isGathering = false;
+            if (rows == null) {
+                end(new Forwarding.Declined());
+                return;
+            }
+            shareable.put(update, add(id, update.moment(), rows));
+            wake();
+            if (bytes >= Batches.PIECE_BYTES || update.isStreamed()) {
+                flush();
+            }
+            if (update.isStreamed()) {
+                send();
+            }
+        }
+
+        private void wake() {
+            if (!closed && !isGathering) {
+                ready.add(this);
+            }
+        }
+
+        private void end(Forwarding.Ending ending) {
+            flush();
+            onEnd.accept(id, ending);
+        }
+    }
+}
