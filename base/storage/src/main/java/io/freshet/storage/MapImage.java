@@ -1,5 +1,6 @@
 package io.freshet.storage;
 
+import java.util.stream.Stream;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
@@ -76,6 +77,16 @@ public final class MapImage implements RowMapView {
         if (spilled != null) {
             spilled.scan(start, to, unlessDecidedAbove(layers.size(), visitor));
         }
+    }
+
+    /** The entries that have files of their own, for as long as those are the same. Null if there are none, or some have been drained. */
+    public @Nullable Spilled ownFiles() {
+        return floor > 0 || slot() != null ? null : spilled;
+    }
+
+    /** What lies over {@link #ownFiles}, the topmost first. A removed key has an empty value. */
+    public List<RowMapView> inMemory() {
+        return layers.stream().flatMap(layer -> Stream.of(layer.rows(), layer.removed())).toList();
     }
 
     /** The map on disk that {@link #scanChanges} amends, or null if there is none that a checkpoint can refer to. */

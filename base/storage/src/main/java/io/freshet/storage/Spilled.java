@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a map that is on disk, as it was at one time. There a key comes after four bytes of its place. */
-final class Spilled {
+public final class Spilled {
     private static final int PAGE_ENTRIES = 512;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int RECENT_READS = 256;
@@ -33,6 +33,8 @@ final class Spilled {
     private record Read(Slice key, @Nullable Slice value) {}
 
     private final Files files;
+private final long size;
+private final long byteSize;
     private final DiskMap.Snapshot entries;
 
     /** No key on disk has a higher rank. New keys mostly do, so looking for a duplicate of one reads nothing. */
@@ -48,6 +50,8 @@ final class Spilled {
     Spilled(Files files, long size, long byteSize, long ceiling) {
         long pages = Math.max(size / PAGE_ENTRIES, Math.min(2 * size, byteSize / PAGE_BYTES));
         this.files = files;
+this.size = size;
+this.byteSize = byteSize;
         this.ceiling = ceiling;
         this.entries = files.slot == null ? files.map.snapshot() : new PackSlot(files.map.snapshot(), files.slot);
         this.recent = new Read[files.slot == null ? RECENT_READS : RECENT_READS_IN_A_PACK];
@@ -109,7 +113,18 @@ final class Spilled {
         return value;
     }
 
-    void scan(long from, long to, RowMapView.Visitor visitor) {
+    /** About how many entries there are. */
+    public long size() {
+        return size;
+    }
+
+    /** About how long their keys and values are together. */
+    public long byteSize() {
+        return byteSize;
+    }
+
+    /** As {@link RowMapView#scan}. */
+    public void scan(long from, long to, RowMapView.Visitor visitor) {
         entries.scan(
                 keyOnDisk(from, Slice.EMPTY),
                 to == RowMapView.END ? null : keyOnDisk(to, Slice.EMPTY),

@@ -265,6 +265,11 @@ public final class SpillingMap implements RowMap {
         return lower == null || lower.spilled == null ? null : lower.spilled.files().map;
     }
 
+    /** As {@link MapImage#ownFiles}. */
+    public @Nullable Spilled ownFiles() {
+        return lower == null ? null : lower.reader.ownFiles();
+    }
+
     /** Whether it has spilled, and not into a {@linkplain Packs pack}. */
     boolean hasOwnFiles() {
         return lower != null && lower.spilled != null && lower.spilled.files().slot == null;

@@ -19,12 +19,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which rows of a snapshot of one table a query may want. A replica may send others too, so the query still tests its condition.
+ * Which rows of a snapshot of one table a reader may want. A replica may send others too, so the reader still tests its condition.
  *
  * @param filter over the selected columns. Rows for which it is false or NULL are left out.
  * @param keys if not null, those under which the rows are stored
+ * @param fillsViews if not, the read gives way to those that do
  */
-public record Narrowing(Expr filter, @Nullable List<byte[]> keys) {
+public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean fillsViews) {
     /** A replica looks them up in one turn of its loop. */
     private static final int MOST_KEYS = 1024;
 
@@ -47,16 +48,26 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys) {
      * @param condition over the table's columns, with literals for its constants
      */
     public static Narrowing of(TableDef table, int[] columns, Expr condition) {
-        Expr safe = Exprs.and(Exprs.conjuncts(condition).stream()
-                .filter(test -> !Conditions.canFail(test))
-                .toList());
+        
         List<byte[]> keys = switch (pathTo(table, condition)) {
             case AccessPath.ByKey byKey ->
                 byKey.keys().stream().map(key -> storedKey(table, key)).toList();
             case AccessPath.Nothing _ -> List.of();
             default -> null;
         };
-        return new Narrowing(Exprs.remapColumns(safe, column -> Arrays.binarySearch(columns, column)), keys);
+        return new Narrowing(safePart(columns, condition), keys, false);
+    }
+
+    /** The same for the first fill of some views. */
+    public static Narrowing ofFill(int[] columns, Expr condition) {
+        return new Narrowing(safePart(columns, condition), null, true);
+    }
+
+    private static Expr safePart(int[] columns, Expr condition) {
+        Expr safe = Exprs.and(Exprs.conjuncts(condition).stream()
+                .filter(test -> !Conditions.canFail(test))
+                .toList());
+        return Exprs.remapColumns(safe, column -> Arrays.binarySearch(columns, column));
     }
 
     /** How a replica finds the rows. */

@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.optimize.ScanConditions;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
@@ -75,10 +76,11 @@ public final class Dataflow {
 
     /** The tables to feed, in the cheapest order for a first fill. */
     public List<TableInput> inputs() {
-        return program.sources().stream()
+        ScanConditions conditions = new ScanConditions(program);
+return program.sources().stream()
                 .map(source -> new TableInput(
                         ((Plan.TableScan) ((Op.Source) source.node().op()).scan()).table(),
-                        source.live().stream().boxed().toList()))
+                        source.live().stream().boxed().toList(), conditions.of(source.node())))
                 .toList();
     }
 

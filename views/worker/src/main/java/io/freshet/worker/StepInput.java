@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.source.Narrowing;
 import io.freshet.controller.placement.Run;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
@@ -252,10 +253,12 @@ final class StepInput {
         for (int part = 0; part < parts; part++) {
             KeyRange keys = new KeyRange(range.index() * parts + part, range.count() * parts);
             int[] table = {input};
+            Selection selection = select(table, keys);
+            Narrowing narrowing = Narrowing.ofFill(selection.tables().getFirst().columns(), inputs.get(input).condition());
             Feed<RowStream> feed = new Feed<>(
                     source,
                     table,
-                    SourceReader.connect(env, source).open(select(table, keys)),
+                    SourceReader.connect(env, source).open(selection, narrowing),
                     passBytes * SLICES_A_SNAPSHOT / Math.min(parts, SLICES_A_SNAPSHOT));
             snapshotFeeds.add(feed);
             feed.stream.snapshot(fill.moment.frontier().position(source), feed.sink(fill, () -> {

@@ -21,10 +21,15 @@ public final class RowReader {
     }
 
     public RowReader wrap(byte[] row, int offset, int length) {
+        return wrapFirst(row, offset, length, Integer.MAX_VALUE);
+    }
+
+    /** Looks at no more than so many of the row's values. */
+    public RowReader wrapFirst(byte[] row, int offset, int length, int most) {
         data = row;
         columns = 0;
         starts[0] = offset;
-        for (int at = offset; at < offset + length; ) {
+        for (int at = offset; at < offset + length && columns < most; ) {
             at = RowFormat.skip(row, at);
             if (++columns == starts.length) {
                 starts = IntArrays.grow(starts, columns + 1);

@@ -54,7 +54,12 @@ public record Slice(byte[] data, int offset, int length) {
 
     /** Where this key comes in a scan: at least 0, and less than {@link RowMapView#END}. */
     public long place() {
-        return hash() >>> Integer.SIZE;
+        return placeOf(hash());
+    }
+
+    /** The place of a key that has this hash. */
+    public static long placeOf(long hash) {
+        return hash >>> Integer.SIZE;
     }
 
     @Override

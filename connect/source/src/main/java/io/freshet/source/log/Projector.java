@@ -25,6 +25,9 @@ public final class Projector {
     /** Each table's, or none if every row has all its selected columns. */
     private final Padding[] paddings;
 
+    /** For each table, how many of a row's first values have the selected ones among them. */
+    private final int[] widths;
+
     private final int paddingBytes;
     private long byteSize;
     private final RowReader reader = new RowReader();
@@ -37,6 +40,9 @@ public final class Projector {
         this.gathered = new RowBatch.Builder[selection.tables().size() * selection.slices()];
         Arrays.setAll(gathered, _ -> RowBatch.builder());
         this.paddings = selection.tables().stream().map(Projector::paddingOf).toArray(Padding[]::new);
+        this.widths = selection.tables().stream()
+                .mapToInt(table -> Arrays.stream(table.columns()).max().orElse(-1) + 1)
+                .toArray();
         this.paddingBytes = Arrays.stream(paddings)
                 .mapToInt(padding -> padding.backfill().length)
                 .max()
@@ -61,6 +67,11 @@ public final class Projector {
 
     public void addRow(int table, Slice key, Slice row) {
         gather(table, sliceOf(key), 1, project(table, row, newColumns));
+    }
+
+    /** Adds a row that has only the selected columns. */
+    public void addProjected(int table, long keyHash, RowBuilder row) {
+        gather(table, selection.sliceOf(keyHash), 1, row);
     }
 
     /** Adds the selected ones among these changes. An update's two rows are adjacent. */
@@ -137,6 +148,6 @@ public final class Projector {
     private RowBuilder project(int table, Slice row, RowBuilder out) {
         Selection.TableColumns wanted = selection.tables().get(table);
         Slice whole = paddings[table].apply(row, padded);
-        return reader.wrap(whole.data(), whole.offset(), whole.length()).project(wanted.columns(), out.clear());
+        return reader.wrapFirst(whole.data(), whole.offset(), whole.length(), widths[table]).project(wanted.columns(), out.clear());
     }
 }

@@ -1,5 +1,8 @@
 package io.freshet.source.replica;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.RowMap;
@@ -18,20 +21,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link Narrowing} to one snapshot. */
 final class NarrowedRead {
-    private static final NarrowedRead WHOLE = new NarrowedRead(new Narrowing(Exprs.TRUE, null));
+    private static final NarrowedRead WHOLE = new NarrowedRead(new Narrowing(Exprs.TRUE, null, true));
 
     /** Rows that take more than this are not copied, but found by a scan. */
     private static final long MOST_COPIED_BYTES = 16 << 20;
 
     private final @Nullable Set<Slice> keys;
-    private final @Nullable Evaluator filter;
+    private final List<Test> tests;
     private final int width;
+
+    /** Some rows, by the places of their columns among the selected ones. */
+    interface Columns {
+        /** The values in the first {@code count} of these rows. */
+        Vector valuesOf(int column, int[] rows, int count);
+    }
+
+    private record Test(Evaluator evaluator, int[] columns) {}
 
     private NarrowedRead(Narrowing narrowing) {
         this.keys = narrowing.keys() == null
                 ? null
                 : narrowing.keys().stream().map(Slice::of).collect(Collectors.toSet());
-        this.filter = narrowing.filter().equals(Exprs.TRUE) ? null : Evaluator.compile(narrowing.filter());
+        this.tests = Exprs.conjuncts(narrowing.filter()).stream()
+                .map(test -> new Test(Evaluator.compile(test), Exprs.columns(test).stream().toArray()))
+                .toList();
         this.width = Exprs.columns(narrowing.filter()).length();
     }
 
@@ -62,19 +75,44 @@ final class NarrowedRead {
         return keys == null || keys.contains(key);
     }
 
-    /** A row on which the filter fails is sent, for the reader to fail on. */
+    /** Which of so many rows are wanted. One on which the filter fails is, for the reader to fail on. */
+    IntArrayList passing(int size, Columns columns) {
+        int[] rows = new int[size];
+        Arrays.setAll(rows, row -> row);
+        int count = size;
+        for (int i = 0; i < tests.size() && count > 0; i++) {
+            Vector[] values = new Vector[width];
+            for (int column : tests.get(i).columns) {
+                values[column] = columns.valuesOf(column, rows, count);
+            }
+            count = keepUnrejected(rows, count, tests.get(i).evaluator.evaluate(values, count));
+        }
+        return IntArrayList.wrap(rows, count);
+    }
+
+    private static int keepUnrejected(int[] rows, int count, Vector verdicts) {
+        byte[] tags = verdicts.tags();
+        long[] words = verdicts.words();
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            kept += tags[i] == RowFormat.WORD ? (int) words[i] : tags[i] == RowFormat.ERROR ? 1 : 0;
+        }
+        return kept;
+    }
+
     List<SourceReader.TableRows> passing(List<SourceReader.TableRows> chunk) {
-        if (filter == null) {
+        if (tests.isEmpty()) {
             return chunk;
         }
         List<SourceReader.TableRows> passed = new ArrayList<>();
         for (SourceReader.TableRows part : chunk) {
-            Vector verdicts =
-                    filter.evaluate(part.rows().toColumns(width), part.rows().size());
+            Vector[] values = part.rows().toColumns(width);
+            IntArrayList wanted = passing(part.rows().size(), (column, some, count) -> values[column].gather(some, count));
             RowBatch.Builder rows = RowBatch.builder();
             RowBatch.Cursor row = part.rows().cursor();
-            for (int i = 0; row.next(); i++) {
-                if (Evaluator.isTrue(verdicts, i) || verdicts.isError(i)) {
+            for (int i = 0; rows.size() < wanted.size() && row.next(); i++) {
+                if (wanted.getInt(rows.size()) == i) {
                     rows.add(row);
                 }
             }

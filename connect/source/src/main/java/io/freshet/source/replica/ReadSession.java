@@ -31,7 +31,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
     private @Nullable Projector projector;
 
-    /** Only a query has one. Its work gives way to that for views. */
+    
     private @Nullable Narrowing narrowing;
 
     private @Nullable ActiveRead active;
@@ -188,7 +188,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             case ActiveRead.Work work
             when work.heavy() -> {
                 busy = true;
-                if (narrowing == null) {
+                if (narrowing == null || narrowing.fillsViews()) {
                     env.offload(work.work(), this::resume);
                 } else {
                     env.offloadBulk(work.work(), this::resume);
@@ -227,9 +227,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
                         snapshot,
                         selected,
                         NarrowedRead.of(narrowing),
-                        replica.database(),
-                        replica.storage(),
-                        env.disk(),
+                        replica, env.disk(),
                         entries);
             case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
             case ReadProtocol.ReadLog whole -> new LogRead(entries.walk(whole.range()), replica.database());

@@ -1,5 +1,7 @@
 package io.freshet.source.replica;
 
+import io.freshet.source.SourceReader;
+import io.freshet.storage.Spilled;
 import io.freshet.core.KeyRange;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
@@ -34,7 +36,13 @@ final class SnapshotRead implements ActiveRead {
     private static final int CHUNK_PAGES = 128;
 
     /** Old rows are not worth the last of the disk. */
-    private static final long MIN_FREE_BYTES = 128 << 20;
+    static final long MIN_FREE_BYTES = 128 << 20;
+
+    /** A stripe counts as so many pages. */
+    private static final int STRIPE_PAGES = 4;
+
+    /** Rows that grow by more when they are completed are not read a whole stripe at a time. */
+    private static final int MOST_STRIPE_PADDING = 256;
 
     private record OldRow(
             long tableId,
@@ -43,13 +51,18 @@ final class SnapshotRead implements ActiveRead {
             @Nullable Slice row) {}
 
     private final Storage storage;
-    private final Disk disk;
+    private final ColumnCopies copies;
+private final Disk disk;
 
     /** Found on any thread, and not yet in {@link #oldRows}, which belong to the loop since they may spill. */
     private final List<OldRow> found = new ArrayList<>();
 
     private final long position;
     private final Projector projector;
+    
+    /** Gathers the rows that have already passed {@link #narrowed}. */
+    private final Projector passed;
+
     private final NarrowedRead narrowed;
     private final List<TableView> tables = new ArrayList<>();
     private final Long2ObjectMap<Overlay> oldRows = new Long2ObjectOpenHashMap<>();
@@ -61,6 +74,9 @@ final class SnapshotRead implements ActiveRead {
     /** The table that the next chunk is read from, as it was at the position. */
     private TableView scanned = TableView.empty();
 
+    /** If not null, it has the table's spilled rows, which {@link #scanned} then lacks. */
+    private @Nullable ColumnScan columns;
+
     private int table;
     private long place;
 
@@ -68,13 +84,15 @@ final class SnapshotRead implements ActiveRead {
             ReadProtocol.ReadSnapshot read,
             Projector projector,
             NarrowedRead narrowed,
-            Database database,
-            Storage storage,
+            Replica replica,
             Disk disk,
             EntryReader entries) {
-        KeyRange range = projector.selection().range();
+        Database database = replica.database();
+KeyRange range = projector.selection().range();
         this.narrowed = narrowed;
-        this.storage = storage;
+        this.storage = replica.storage();
+this.copies = replica.columnCopies();
+this.passed = new Projector(projector.selection());
         this.disk = disk;
         this.position = read.upto();
         this.projector = projector;
@@ -149,15 +167,27 @@ final class SnapshotRead implements ActiveRead {
         if (table < tables.size()) {
             long id = projector.selection().tables().get(table).tableId();
             scanned = tables.get(table).underImageOf(oldRows.get(id));
+            Spilled spilled = scanned.ownFiles();
+            ColumnCopy copy = spilled == null || projector.paddingBytes() > MOST_STRIPE_PADDING ? null : copies.of(id, spilled);
+            if (copy != null) {
+                scanned = scanned.overFiles();
+                columns = new ColumnScan(copy, scanned, narrowed, passed, table);
+            }
         }
     }
 
     private ReadProtocol.Chunk nextChunk() {
         for (int pages = 0;
-                table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() < CHUNK_BYTES;
-                pages++) {
-            place = scanned.scanPage(
-                    place, endPlace, projector.paddingBytes(), (key, row) -> projector.addRow(table, key, row));
+                table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() + passed.byteSize() < CHUNK_BYTES; pages++) {
+            if (columns == null) {
+                scanPage(endPlace);
+            } else {
+                long end = columns.scanStripe(place, Math.min(endPlace, place + scanned.placesOf(CHUNK_BYTES)));
+                while (place < end) {
+                    scanPage(end);
+                }
+                pages += STRIPE_PAGES - 1;
+            }
             if (place == endPlace) {
                 table++;
                 place = firstPlace;
@@ -165,7 +195,14 @@ final class SnapshotRead implements ActiveRead {
             }
         }
         scanned = TableView.empty();
-        ReadProtocol.Read rest = table < tables.size() ? new ReadProtocol.ReadSnapshot(position, table, place) : null;
-        return new ReadProtocol.RowChunk(narrowed.passing(projector.take()), rest);
+columns = null;
+ReadProtocol.Read rest = table < tables.size() ? new ReadProtocol.ReadSnapshot(position, table, place) : null;
+        List<SourceReader.TableRows> rows = new ArrayList<>(passed.take());
+        rows.addAll(narrowed.passing(projector.take()));
+        return new ReadProtocol.RowChunk(rows, rest);
+    }
+
+    private void scanPage(long end) {
+        place = scanned.scanPage(place, end, projector.paddingBytes(), (key, row) -> projector.addRow(table, key, row));
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.storage.Spilled;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Filler;
 import io.freshet.core.storage.RowMap;
@@ -70,6 +71,11 @@ public final class Table implements MapOwner {
     /** Whether a lookup may have to go to disk. */
     public boolean hasSpilled() {
         return base.hasSpilled();
+    }
+
+    /** The {@link TableView#ownFiles} that an image would have now. */
+    public @Nullable Spilled ownFiles() {
+        return base.ownFiles();
     }
 
     /** Null until the log has defined the table. */

@@ -1,5 +1,9 @@
 package io.freshet.source.state;
 
+import io.freshet.storage.MapImage;
+import org.jspecify.annotations.Nullable;
+import io.freshet.storage.Spilled;
+import java.util.stream.Stream;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
@@ -50,6 +54,11 @@ public record TableView(List<RowMapView> layers) {
         return count;
     }
 
+    /** How many places hold about so many bytes of entries. */
+    public long placesOf(long bytes) {
+        return Math.max(1, RowMapView.END / (1 + layers.stream().mapToLong(RowMapView::byteSize).sum() / bytes));
+    }
+
     /** Visits the rows in the next page from {@code from}, but not beyond {@code to}, and returns where it stopped. */
     public long scanPage(long from, long to, RowMapView.Visitor visitor) {
         return scanPage(from, to, 0, visitor);
@@ -70,6 +79,25 @@ public record TableView(List<RowMapView> layers) {
             });
         }
         return end;
+    }
+
+    /** The rows at the bottom that have files of their own, if there are any and this is an image. */
+    public @Nullable Spilled ownFiles() {
+        return layers.getLast() instanceof MapImage base ? base.ownFiles() : null;
+    }
+
+    /** This image without its {@link #ownFiles}. */
+    public TableView overFiles() {
+        List<RowMapView> above = Stream.concat(
+                        layers.stream().limit(layers.size() - 1L), ((MapImage) layers.getLast()).inMemory().stream())
+                .filter(layer -> layer.size() > 0)
+                .toList();
+        return above.isEmpty() ? empty() : new TableView(above);
+    }
+
+    /** Whether a layer has a row under this key, or says that there is none. */
+    public boolean decides(Slice key) {
+        return isCovered(key, layers.size());
     }
 
     private boolean isCovered(Slice key, int layersAbove) {
