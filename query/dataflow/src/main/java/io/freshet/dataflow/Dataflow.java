@@ -60,12 +60,9 @@ public final class Dataflow {
     static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints, Set<Technique> techniques) {
         Graph graph = new Graph();
-        Map<Long, Node> asWritten =
-                lower(new Graph(), views, definitions, _ -> Map.of()).byId();
-        Lowered lowered = lower(
-                graph, views, definitions, view -> mayBeReordered(view, asWritten) ? hints.tableRows() : Map.of());
+        Lowered lowered = lower(graph, views, definitions);
         List<Node> results = Time.replaceNow(graph, lowered.results());
-        Program program = Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, techniques);
+        Program program = Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, hints::sizeOf, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 
@@ -110,19 +107,13 @@ return program.sources().stream()
         return new Profiler(program, viewIds);
     }
 
-    private record Lowered(List<Node> results, List<Node> sentries, Map<Long, Node> byId) {}
-
-    private static boolean mayBeReordered(ViewDef view, Map<Long, Node> asWritten) {
-        return view.plan().find(Plan.Join.class).size() > 1
-                && JoinOrder.isFreeIn(Check.notNull(asWritten.get(view.id()), "a lowered view"));
-    }
+    private record Lowered(List<Node> results, List<Node> sentries) {}
 
     /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
     private static Lowered lower(
             Graph graph,
             List<ViewDef> views,
-            Collection<ViewDef> definitions,
-            Function<ViewDef, Map<Long, Long>> sizes) {
+            Collection<ViewDef> definitions) {
         Map<Long, ViewDef> byId = new HashMap<>();
         definitions.forEach(view -> byId.put(view.id(), view));
         views.forEach(view -> byId.put(view.id(), view));
@@ -140,7 +131,7 @@ return program.sources().stream()
                 inOrder.putIfAbsent(view.id(), view);
                 results.put(
                         view.id(),
-                        lowering.view(view.id(), pending.removeFirst().plan(), sizes.apply(view)));
+                        lowering.view(view.id(), pending.removeFirst().plan()));
             }
             missing.forEach(pending::addFirst);
         }
@@ -148,7 +139,6 @@ return program.sources().stream()
                 views.stream()
                         .map(view -> Check.notNull(results.get(view.id()), "a lowered view"))
                         .toList(),
-                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())),
-                results);
+                Sentries.ofViews(graph, lowering, views, List.copyOf(inOrder.values())));
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
@@ -50,13 +51,18 @@ public final class OneShot {
          * @param followed the leaves that have the rows of a followed table
          */
         public Compiled(Plan plan, Set<Plan> followed) {
+            this(plan, followed, _ -> ScanSize.UNKNOWN);
+        }
+
+        /** The same, with its joins ordered by the sizes of its leaves. */
+        public Compiled(Plan plan, Set<Plan> followed, Function<Plan, ScanSize> sizes) {
             Graph graph = new Graph();
             this.program = Optimizer.optimize(
                     graph,
                     List.of(Lowering.alone(graph, plan)),
                     Sentries.ofQuery(graph, plan, followed),
                     1,
-                    Hints.ofRows(Map.of()),
+                    Hints.ofRows(Map.of()), sizes,
                     Set.of());
             this.profiler = new Profiler(program, ONE_VIEW);
             this.growing = InputEnds.growing(program);

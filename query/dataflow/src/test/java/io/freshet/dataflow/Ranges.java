@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.core.row.Vector;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -57,7 +59,13 @@ final class Ranges {
                 Stream.generate(RowBatch::builder).limit(ranges.size()).toList();
         RowReader reader = new RowReader();
         RowBuilder row = new RowBuilder();
-        for (RowBatch.Cursor cursor = changes.cursor(); cursor.next(); ) {
+        // As a replica may, this leaves out rows that are said not to matter.
+        Vector matters = Evaluator.compile(inputs.get(input).condition()).evaluate(changes.toColumns(table.columns().size()), changes.size());
+        RowBatch.Cursor cursor = changes.cursor();
+        for (int i = 0; cursor.next(); i++) {
+            if (ranges.size() > 1 && !Evaluator.isTrue(matters, i) && !matters.isError(i)) {
+                continue;
+            }
             reader.wrap(cursor).project(key, row.clear());
             int range = KeyRange.indexOf(Hashing.hash(row.data(), 0, row.length()), ranges.size());
             slices.get(range).add(cursor.diff(), reader.project(columns, row.clear()));

@@ -70,8 +70,9 @@ public final class Projector {
     }
 
     /** Adds a row that has only the selected columns. */
-    public void addProjected(int table, long keyHash, RowBuilder row) {
-        gather(table, selection.sliceOf(keyHash), 1, row);
+    public void addProjected(int table, long keyHash, byte[] row, int length) {
+gathered[table * selection.slices() + selection.sliceOf(keyHash)].add(1, row, 0, length);
+byteSize += length;
     }
 
     /** Adds the selected ones among these changes. An update's two rows are adjacent. */

@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.source.state.Table;
 import io.freshet.source.state.Database;
 import java.time.Duration;
 import io.freshet.runtime.Env;
@@ -49,7 +50,8 @@ final class ColumnCopies {
     }
 
     private boolean isCurrent(long table, Spilled rows) {
-        return rows.equals(database.get().table(table).ownFiles());
+        Table now = database.get().find(table);
+return now != null && rows.equals(now.ownFiles());
     }
 
     private boolean hasRoomFor(long more) {

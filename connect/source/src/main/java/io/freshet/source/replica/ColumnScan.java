@@ -1,5 +1,8 @@
 package io.freshet.source.replica;
 
+import java.util.BitSet;
+import io.freshet.core.Bytes;
+import io.freshet.core.storage.RowMapView;
 import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
@@ -11,13 +14,18 @@ import io.freshet.core.storage.Slice;
 import io.freshet.source.state.TableView;
 /** Reads one table's wanted rows from its {@link ColumnCopy}. Columns are decoded only for the rows that have passed the tests so far. */
 final class ColumnScan {
+    private static final int FILTER_BITS = 1 << 16;
+
+    /** Looking for a key above takes about as long as listing so many of those that are there. */
+    private static final int LISTED_PER_LOOKUP = 4;
+
     private final ColumnCopy copy;
     private final TableView above;
     private final NarrowedRead narrowed;
     private final Projector output;
     private final int table;
     private final Selection.TableColumns wanted;
-    private final RowBuilder row = new RowBuilder();
+    
 
     private record Passed(IntArrayList rows, Stripe.Values keys, Stripe.Values[] columns) {}
 
@@ -36,8 +44,9 @@ final class ColumnScan {
 
     /** Gives the rows from one place to the end of its stripe, but not beyond {@code to}, and returns where it stopped. */
     long scanStripe(long from, long to) {
-        copy.read(from, this::test).ifPresent(passed -> give(passed, from, to));
-        return Math.min(to, copy.stripeEnd(from));
+        long end = Math.min(to, copy.stripeEnd(from));
+copy.read(from, this::test).ifPresent(passed -> give(passed, from, end));
+return end;
     }
 
     private Optional<Passed> test(Stripe stripe) {
@@ -52,19 +61,41 @@ final class ColumnScan {
     }
 
     private void give(Passed passed, long from, long to) {
-        boolean mayBeHidden = above.entryCount() > 0;
+        BitSet mayBeHidden = placesAbove(from, to, passed.rows.size());
+        byte[] row = new byte[Arrays.stream(passed.columns).mapToInt(Stripe.Values::longest).sum() + 2 * Long.BYTES];
         for (int i = 0; i < passed.rows.size(); i++) {
             int at = passed.rows.getInt(i);
             long hash = passed.keys.bytes(at).hash();
             long place = Slice.placeOf(hash);
-            if (place >= from && place < to && !(mayBeHidden && above.decides(passed.keys.bytes(at)))) {
-                row.clear();
-                for (Stripe.Values column : passed.columns) {
-                    int start = column.starts()[at];
-                    row.addEncoded(column.data(), start, column.starts()[at + 1] - start);
-                }
-                output.addProjected(table, hash, row);
+            if (place >= from && place < to && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
+                output.addProjected(table, hash, row, assemble(passed.columns, at, row));
             }
         }
+    }
+
+    private static int assemble(Stripe.Values[] columns, int at, byte[] row) {
+        int length = 0;
+        for (Stripe.Values column : columns) {
+            int start = column.starts()[at];
+            int bytes = column.starts()[at + 1] - start;
+            Bytes.append(column.data(), start, row, length, bytes);
+            length += bytes;
+        }
+        return length;
+    }
+
+    /** At least the bits of the keys above, or all if so few lookups cost less than listing those. */
+    private BitSet placesAbove(long from, long to, int lookups) {
+        BitSet places = new BitSet(FILTER_BITS);
+        if (above.entryCount() / (RowMapView.END / (to - from)) > (long) lookups * LISTED_PER_LOOKUP) {
+            places.set(0, FILTER_BITS);
+        } else {
+            above.layers().forEach(layer -> layer.scan(from, to, (key, _) -> places.set(bitOf(key.place()))));
+        }
+        return places;
+    }
+
+    private static int bitOf(long place) {
+        return (int) place & (FILTER_BITS - 1);
     }
 }

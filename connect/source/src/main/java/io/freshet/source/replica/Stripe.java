@@ -23,15 +23,17 @@ final class Stripe {
     private static final int FIRST_COLUMN = 2;
 
     /** @param starts where each value starts, and then where the last one ends */
-    record Values(byte[] data, int[] starts) {
+    record Values(byte[] data, int[] starts, int longest) {
         static Values of(byte[] data, int count) {
             int[] starts = new int[count + 1];
             int at = 0;
-            for (int row = 1; row <= count; row++) {
+int longest = 0;
+ for (int row = 1; row <= count; row++) {
                 at = RowFormat.skip(data, at);
                 starts[row] = at;
+longest = Math.max(longest, at - starts[row - 1]);
             }
-            return new Values(data, starts);
+            return new Values(data, starts, longest);
         }
 
         Vector at(int[] rows, int count) {

@@ -119,7 +119,7 @@ final class Facts {
             case Op.Aggregate aggregate ->
                 List.of(IntStream.range(0, aggregate.keys().size())
                         .filter(key ->
-                                !isConstant(inputs.getFirst(), aggregate.keys().get(key)))
+                                !inputs.getFirst().isConstant(aggregate.keys().get(key)))
                         .boxed()
                         .collect(Collectors.toSet()));
             default -> inputs.getFirst().uniqueKeys();
@@ -193,9 +193,7 @@ final class Facts {
                 .toList();
     }
 
-    private static boolean isConstant(Node node, int column) {
-        return node.op() instanceof Op.Project project && project.outputs().get(column) instanceof Expr.Literal;
-    }
+    
 
     private static List<Set<Integer>> projectedKeys(Op.Project project, Node input) {
         return input.uniqueKeys().stream()

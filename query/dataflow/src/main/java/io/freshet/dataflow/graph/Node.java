@@ -1,5 +1,6 @@
 package io.freshet.dataflow.graph;
 
+import io.freshet.plan.read.Conditions;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -70,12 +71,17 @@ public final class Node {
 
     /** Whether an expression over this node's rows may give an ERROR. */
     public boolean mayFail(Expr expr) {
-        return Exprs.canFail(expr) || failing.intersects(Exprs.columns(expr));
+        return Conditions.canFail(expr) || failing.intersects(Exprs.columns(expr));
     }
 
     /** Whether no two rows agree on all these columns. */
     public boolean isUniqueOn(Collection<Integer> columns) {
         return uniqueKeys.stream().anyMatch(columns::containsAll);
+    }
+
+    /** Whether this node sets a column to a literal. */
+    public boolean isConstant(int column) {
+        return op instanceof Op.Project project && project.outputs().get(column) instanceof Expr.Literal;
     }
 
     BitSet failing() {

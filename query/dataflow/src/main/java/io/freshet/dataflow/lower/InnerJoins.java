@@ -2,7 +2,7 @@ package io.freshet.dataflow.lower;
 
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
-import io.freshet.dataflow.lower.JoinOrder.Relation;
+
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.JoinKind;
@@ -15,17 +15,24 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
- * Lowers one run of filters and inner joins. Relations are joined in the {@link JoinOrder}, except that one with a key in
+ * Lowers one run of filters and inner joins. Relations are joined as written, except that one with a key in
  * common with those already joined goes before one without, so no cross product is made that could be avoided.
  */
 final class InnerJoins {
     private static final int NOT_JOINED = -1;
 
+    /** A relation, whose columns are numbered from {@code first} among those of all. */
+    private record Relation(Node node, int first) {
+        boolean has(int column) {
+            return column >= first && column < first + node.width();
+        }
+    }
+
     private final Graph graph;
     private final Filters filters;
     private final Joins joins;
     private final Function<Plan, Node> lowering;
-    private List<Relation> waiting = new ArrayList<>();
+    private final List<Relation> waiting = new ArrayList<>();
     private final List<Expr> conjuncts = new ArrayList<>();
     private int width;
     /** Where each column is in the join so far. */
@@ -38,9 +45,9 @@ final class InnerJoins {
         this.lowering = lowering;
     }
 
-    Node lower(Plan plan, Map<Long, Long> tableRows) {
+    Node lower(Plan plan) {
         List<Expr> outputs = flatten(plan);
-        waiting = new ArrayList<>(JoinOrder.of(waiting, conjuncts, tableRows));
+        
         places = new int[width];
         Arrays.fill(places, NOT_JOINED);
         Node joined = waiting.getFirst().node();

@@ -39,7 +39,7 @@ public final class Lowering {
     private final IdentityHashMap<Plan, Node> lowered = new IdentityHashMap<>();
 
     private int loops;
-    private Map<Long, Long> tableRows = Map.of();
+    
 
     /** Lowers plans that are among these views', which may have been bound to different revisions of a table. */
     public Lowering(Graph graph, Collection<ViewDef> group) {
@@ -57,11 +57,8 @@ public final class Lowering {
         this.aggregates = new Aggregates(graph);
     }
 
-    /** Lowers a view, after those that it reads. Without sizes of tables its joins go as written: see {@link JoinOrder#isFreeIn}. */
-    public Node view(long id, Plan plan, Map<Long, Long> sizes) {
-        // A plain view's plan may be part of several, which need not all have sizes.
-        lowered.clear();
-        tableRows = sizes;
+    /** Lowers a view, after those that it reads. */
+public Node view(long id, Plan plan) {
         Node result = lower(plan);
         views.put(id, result);
         return result;
@@ -110,7 +107,7 @@ public final class Lowering {
             when join.kind() != JoinKind.INNER ->
                 joins.join(join.kind(), lower(join.left()), lower(join.right()), join.condition());
             case Plan.Join _, Plan.Filter _ ->
-                new InnerJoins(graph, filters, joins, this::lower).lower(plan, tableRows);
+                new InnerJoins(graph, filters, joins, this::lower).lower(plan);
             case Plan.Aggregate written -> {
                 Plan.Aggregate aggregate = FirstRows.ofWindows(written);
                 yield aggregates.aggregate(lower(aggregate.input()), aggregate.keys(), aggregate.calls());

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.dataflow.graph.Fold;
+import java.util.OptionalDouble;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
@@ -27,7 +29,9 @@ final class Distribution {
      */
     private static final double MAX_LOCAL_GROUPS = 1000;
 
-    /** Every stage costs each step a trip over the network, so what lies deeper than this runs in one range. */
+    
+
+/** Every stage costs each step a trip over the network, so what lies deeper than this runs in one range. */
     private static final int MAX_STAGE = 10;
 
     private final Graph graph;
@@ -102,7 +106,9 @@ final class Distribution {
             Node local = graph.add(new Op.Aggregate(aggregate.keys(), aggregate.folds(), true), input);
             return aggregate(merging, exchange(local, merging.keys()));
         }
-        return aggregate(aggregate, exchange(input, aggregate.keys()));
+        // Without its constants the key is often that of a join above, which then needs no exchange.
+        List<Integer> varying = aggregate.keys().stream().filter(key -> !input.isConstant(key)).toList();
+        return aggregate(aggregate, exchange(input, varying));
     }
 
     private Node topK(Op.TopK top, Node input) {
@@ -160,11 +166,23 @@ final class Distribution {
                 .flatMap(own -> own.orderOf(join.columns(0)))
                 .or(() -> placementOf(right).flatMap(own -> own.orderOf(join.columns(1))))
                 .orElse(IntStream.range(0, join.keys().size()).boxed().toList());
-        Node leftPlaced =
-                exchange(left, order.stream().map(join.columns(0)::get).toList());
-        Node rightPlaced =
-                exchange(right, order.stream().map(join.columns(1)::get).toList());
+        List<Integer> leftKey = order.stream().map(join.columns(0)::get).toList();
+        List<Integer> rightKey = order.stream().map(join.columns(1)::get).toList();
+        Node leftPlaced = exchangeSide(left, leftKey, estimates.keyValues(right, rightKey));
+        Node rightPlaced = exchangeSide(right, rightKey, estimates.keyValues(left, leftKey));
         return joined(join, leftPlaced, rightPlaced, placementOf(leftPlaced));
+    }
+
+    /** Where each range has hardly more than one row of a key, a partial aggregate would keep a group for nearly every row. So it follows the exchange. */
+    private Node exchangeSide(Node side, List<Integer> key, OptionalDouble keyValues) {
+        if (side.op() instanceof Op.Aggregate(List<Integer> groups, List<Fold> folds, boolean partial)
+                && partial
+                && placementOf(side).isEmpty() && key.stream().allMatch(column -> column < groups.size())
+                && keyValues.orElse(0) * ranges  > estimates.rows(side.input())) {
+            Node rows = exchange(side.input(), key.stream().map(groups::get).toList());
+            return aggregate(new Op.Aggregate(groups, folds, false), rows);
+        }
+        return exchange(side, key);
     }
 
     /** Copying the small side leaves the big one where it is, so a hot key's rows stay spread over all ranges. */

@@ -130,7 +130,7 @@ final class EarlyAggregation {
                     .filter(key -> !join.columns(side).contains(key))
                     .toList();
             double joinKeys = other.isUniqueOn(join.columns(1 - side))
-                    ? estimates.tableRows(other).orElse(estimates.rows(rows) / UNKNOWN_FAN_OUT)
+                    ? estimates.keyValues(other, join.columns(1 - side)).orElse(estimates.rows(rows) / UNKNOWN_FAN_OUT)
                     : estimates.combinations(rows, join.columns(side));
             return joinKeys * estimates.combinations(rows, others) * MIN_REDUCTION <= estimates.rows(rows);
         }

@@ -63,6 +63,18 @@ final class Estimates {
         return hint > 0 ? OptionalDouble.of((double) hint) : OptionalDouble.empty();
     }
 
+    /** The hinted size of the table that a unique key of the node comes from. */
+    OptionalDouble keyValues(Node node, List<Integer> key) {
+        OptionalDouble own = tableRows(node);
+        return own.isPresent() || key.size() != 1
+                ? own
+                : Origin.of(node, key.getFirst()).stream()
+                        .filter(origin -> origin.table().primaryKey().equals(List.of(origin.column())))
+                        .mapToDouble(origin -> hints.tableRows().getOrDefault(origin.table().id(), 0L))
+                        .filter(count -> count > 0)
+                        .findAny();
+    }
+
     /** The number of different values of these columns together, if the rows were without number. */
     double combinations(Node node, Collection<Integer> columns) {
         double product = 1;

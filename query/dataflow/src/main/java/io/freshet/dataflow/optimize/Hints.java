@@ -1,5 +1,7 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
 import io.freshet.core.SqlException;
 import io.freshet.dataflow.graph.Origin;
 import io.freshet.expr.Datum;
@@ -20,6 +22,11 @@ public record Hints(Map<Long, Long> tableRows, List<HotValue> hotValues) {
 
     public static Hints ofRows(Map<Long, Long> tableRows) {
         return new Hints(tableRows, List.of());
+    }
+
+    public ScanSize sizeOf(Plan scan) {
+        long rows = scan instanceof Plan.TableScan(TableDef table) ? tableRows.getOrDefault(table.id(), 0L) : 0;
+        return new ScanSize(rows, rows, List.of());
     }
 
     List<Datum> hotValuesOf(Origin origin) {

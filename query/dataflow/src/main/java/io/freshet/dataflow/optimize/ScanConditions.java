@@ -3,7 +3,7 @@ package io.freshet.dataflow.optimize;
 import java.util.ArrayList;
 import io.freshet.expr.Comparison;
 import io.freshet.dataflow.graph.Condition;
-import io.freshet.sql.rel.Conditions;
+import io.freshet.plan.read.Conditions;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import java.util.HashMap;

@@ -78,10 +78,16 @@ final class Arena {
         Arrays.fill(freeBySize, StateStore.NONE);
     }
 
+    /** Frees the first page too. */
+    void release() {
+        clear();
+        store.account(-pages[0].length);
+        pages[0] = ByteArrays.EMPTY_ARRAY;
+    }
+
     void transfer(Tape tape) {
         if (tape.isLoading()) {
-            clear();
-            store.account(-pages[0].length);
+            release();
         }
         pageCount = tape.number(pageCount);
         pages = Arrays.copyOf(pages, Math.max(pages.length, pageCount));
@@ -110,6 +116,10 @@ final class Arena {
 
     int getBigEndianInt(int record, int at) {
         return (int) BIG_ENDIAN_INTS.get(page(record), offset(record) + at);
+    }
+
+    void putBigEndianInt(int record, int at, int value) {
+        BIG_ENDIAN_INTS.set(page(record), offset(record) + at, value);
     }
 
     void putInt(int record, int at, int value) {

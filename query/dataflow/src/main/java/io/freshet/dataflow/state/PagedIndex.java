@@ -14,7 +14,10 @@ import io.freshet.dataflow.state.RowIndex.KeyChange;
  * They are hashed when it first gets another change, or before there are so many that doing so would hold up a step.
  */
 final class PagedIndex implements RowIndex, Tape.Part {
-    private static final int COUNT = 0;
+    /** About what it spends on a row beyond its bytes, at least. */
+static final int BYTES_A_ROW = 34;
+
+private static final int COUNT = 0;
     private static final int NEXT = 8;
     private static final int PREVIOUS = 12;
     private static final int LENGTH = 16;
@@ -124,6 +127,11 @@ final class PagedIndex implements RowIndex, Tape.Part {
 
     boolean isEmpty() {
         return heads.isEmpty();
+    }
+
+    /** About how many rows it has. */
+    long size() {
+        return (long) heads.size() + followers.size();
     }
 
     /** Whether the average key has many rows. */

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.storage.ScratchFile;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -47,19 +48,25 @@ final class SortedFileWriter {
 
     /** Adds a string that is greater than the last. */
     void add(byte[] string, int length, long count) {
-        int shared = entries == 0 ? 0 : Arrays.mismatch(last, 0, lastLength, string, 0, length);
+        add(string, 0, length, count);
+    }
+
+    void add(byte[] page, int offset, int length, long count) {
+        int shared = entries == 0 ? 0 : Arrays.mismatch(last, 0, lastLength, page, offset, offset + length);
+        if (length > last.length) {
+            last = ByteArrays.grow(last, length);
+        }
+        Bytes.append(page, offset + shared, last, shared, length - shared);
+        lastLength = length;
         if (shared < Integer.BYTES) {
             prefixes++;
-            filter.add(LayerCursor.prefixOf(string, length));
+            filter.add(LayerCursor.prefixOf(last, length));
         }
-        last = ByteArrays.grow(last, length);
-        System.arraycopy(string, shared, last, shared, length - shared);
-        lastLength = length;
         if (end == blockStart) {
-            BlockIndex.describe(index, kind, string, length, written + end, total);
+            BlockIndex.describe(index, kind, last, length, written + end, total);
             shared = 0;
         }
-        encode(string, shared, length - shared, count);
+        encode(page, offset + shared, shared, length - shared, count);
         entries++;
         retractions += count < 0 ? 1 : 0;
         total += count;
@@ -81,12 +88,14 @@ final class SortedFileWriter {
                 filter);
     }
 
-    private void encode(byte[] string, int shared, int rest, long count) {
+    private void encode(byte[] page, int restAt, int shared, int rest, long count) {
         int form = count == 1 ? ONE : count == -1 ? MINUS_ONE : OTHER;
-        buffer = ByteArrays.grow(buffer, end + rest + MOST_OVERHEAD);
+        if (end + rest + MOST_OVERHEAD > buffer.length) {
+buffer = ByteArrays.grow(buffer, end + rest + MOST_OVERHEAD);
+}
         putNumber(shared);
         putNumber((long) rest << COUNT_BITS | form);
-        System.arraycopy(string, shared, buffer, end, rest);
+        Bytes.append(page, restAt, buffer, end, rest);
         end += rest;
         if (form == OTHER) {
             putNumber(count << 1 ^ count >> (Long.SIZE - 1));

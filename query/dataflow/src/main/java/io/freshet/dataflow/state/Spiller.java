@@ -59,6 +59,9 @@ final class Spiller {
             return false;
         }
 
+        /** No operator is at work. */
+        default void fillEnded() {}
+
         /** How big it may be while there is room, as a multiple of {@link Overflow#structureBytes}. */
         double timesUsualLimit(boolean filling);
     }
@@ -119,7 +122,25 @@ final class Spiller {
         burstSteps = filling ? 0 : STEPS_AFTER_A_BURST;
     }
 
+    boolean isFilling() {
+        return filling;
+    }
+
+    /** Whether a structure of this size would not stay on the heap. */
+    boolean isBig(long bytes) {
+        return bytes > overflow.structureBytes();
+    }
+
+    /** Whether another file may be written. It throws if the files are past their limit. */
+    boolean hasDisk() {
+        overflow.requireWithinLimit(diskBytes());
+        return !overflow.isDiskFull();
+    }
+
     void stepEnded() {
+        if (filling) {
+            hashed.forEach(Hashed::fillEnded);
+        }
         untidy |= filling || burstSteps == 1;
         burstSteps = Math.max(0, burstSteps - 1);
         filling = false;

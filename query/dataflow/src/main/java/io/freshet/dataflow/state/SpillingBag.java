@@ -175,6 +175,14 @@ final class SpillingBag implements RankedBag, Tape.Part {
                 });
     }
 
+    /** Sorts rows into a file of their own, at once. */
+    void addAsFile(RowLog rows) {
+        SortedFileWriter writer = spiller.writerFor(kind, rows.sortByHash(), !isSpilled()).get();
+        rows.inOrder(writer::add);
+        files.add(writer.finish(), List.of());
+        shape++;
+    }
+
     /** The work of a merge that is due and no bigger than this, if there is one. It must be started. */
     BackgroundWrites.@Nullable Write nextMerge(long mostBytes) {
         List<CachedFile> sources = files.toMerge(mostBytes, frozen == null && isWasteful());

@@ -10,12 +10,16 @@ import java.util.List;
 /**
  * An index that is hashed while it is small. After that its keys move, a few at a time, into a bag in which each row
  * comes after its key's hash. All the rows of a key are in one of the two.
+ *
+ * <p>A fill seldom searches the tables that it reads last. So its rows wait in a log until there is a search, and a big log that
+ * has had none is sorted straight into a file.
  */
 final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private final HeapStore memory;
     private final Spiller spiller;
     private final PagedIndex hashed;
     private final SpillingBag bag;
+private final RowLog log;
     private final ByteArrayList entry = new ByteArrayList();
 
     /** The entry of a search of the bag is the complement of its place here. Joins that feed each other nest theirs. */
@@ -26,12 +30,16 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private int openSearches;
     private boolean moving;
 
+/** False once it has shown that it is searched for each change. */
+private boolean gainsByLog = true;
+
     SpillingIndex(HeapStore store, Spiller spiller) {
         this.memory = store.subtotal();
         this.spiller = spiller;
         this.hashed = new PagedIndex(memory);
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
-        this.found = new FoundRows(store);
+        this.log = new RowLog(memory);
+this.found = new FoundRows(store);
         spiller.add(this);
     }
 
@@ -42,6 +50,10 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public void prefetch(long[] hashes, int count) {
+if (count == 0) {
+return;
+}
+replayLog();
         hashed.prefetch(hashes, count);
         if (moving && keepsFound) {
             LongArrayList unknown = found.unknownAmong(hashes, count);
@@ -53,8 +65,12 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
-        // It comes before each batch of changes, when nobody holds an entry.
-        if (moving) {
+        if (isLogging()) {
+return;
+}
+// It comes before each batch of changes, when nobody holds an entry.
+endLog();
+if (moving) {
             move(ROWS_MOVED_PER_ROW * count);
             bag.prefetch(keyHashes, count, false);
         }
@@ -63,8 +79,9 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
-        if (!moving || hashed.has(row, offset, keyLength, keyHash)) {
-            return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
+gainsByLog = false;
+replayLog();
+ if (!moving || hashed.has(row, offset, keyLength, keyHash)) { return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
         }
         openSearches = 0;
         KeyChange change = keyChange(row, offset, keyLength, rowLength, keyHash, diff);
@@ -74,6 +91,45 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public void addBlindly(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
+        if (!isLogging() || !log.add(keyHash, row, offset, keyLength, rowLength, diff)) {
+            endLog();
+addNow(row, offset, keyLength, rowLength, keyHash, diff);
+        }
+    }
+
+    private boolean isLogging() {
+        return gainsByLog && !moving && spiller.isFilling();
+    }
+
+    private void replayLog() {
+        if (log.size() > 0) {
+            log.forEach(hashed::prefetch, hashed::addBlindly);
+            log.clear();
+        }
+    }
+
+    /** Puts the log's rows where they will stay. */
+    private void endLog() {
+        if (log.size() > hashed.size() && (moving || isLogBig()) && spiller.hasDisk()) {
+            moving = true;
+            bag.addAsFile(log);
+            log.clear();
+            move(Integer.MAX_VALUE);
+        }
+        replayLog();
+    }
+
+    private boolean isLogBig() {
+        long bytes = log.rowBytes() + (long) log.size() * PagedIndex.BYTES_A_ROW;
+        return spiller.isBig(bytes) && spiller.isBig((long) (bytes * log.differentShare()));
+    }
+
+    @Override
+    public void fillEnded() {
+        endLog();
+    }
+
+    private void addNow(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
         if (!moving || hashed.has(row, offset, keyLength, keyHash)) {
             hashed.addBlindly(row, offset, keyLength, rowLength, keyHash, diff);
         } else {
@@ -89,11 +145,13 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public boolean mayHave(int hash) {
+replayLog();
         return hashed.mayHave(hash) || (moving && bag.mayHave(hash));
     }
 
     @Override
     public boolean has(byte[] key, int offset, int length, int hash) {
+replayLog();
         return hashed.has(key, offset, length, hash)
                 || (moving
                         && (found.find(key, offset, length, hash) != StateStore.NONE
@@ -102,6 +160,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public int first(byte[] key, int offset, int length, int hash) {
+replayLog();
         int first = hashed.first(key, offset, length, hash);
         if (first == StateStore.NONE && keepsFound) {
             first = found.find(key, offset, length, hash);
@@ -161,7 +220,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public long hashedBytes() {
-        return hashed.isEmpty() ? 0 : memory.bytes();
+        return hashed.isEmpty() && log.size() == 0 ? 0 : memory.bytes();
     }
 
     @Override
@@ -177,7 +236,8 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public boolean moveSome() {
         found.forget();
-        boolean any = !hashed.isEmpty();
+        boolean any = hashedBytes() > 0;
+endLog();
         move(ROWS_MOVED_BETWEEN_PASSES);
         return any;
     }
@@ -202,13 +262,15 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public void discard() {
         hashed.discard();
+log.clear();
         found.forget();
         bag.discard();
     }
 
     @Override
     public void transfer(Tape tape) {
-        moving = tape.flag(moving);
+        replayLog();
+moving = tape.flag(moving);
         hashed.transfer(tape);
         bag.transfer(tape);
     }

@@ -1,5 +1,8 @@
 package io.freshet.expr.eval;
 
+import io.freshet.expr.Comparison;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowFormat;
@@ -59,7 +62,20 @@ public final class Evaluator {
      * PostgreSQL's planner, a strict operation on a literal NULL is NULL, even if its other operands would fail.
      */
     public static Expr fold(Expr expr) {
-        return Exprs.transform(expr, node -> isNulled(node) ? Exprs.nullOf(node.type()) : foldNode(node));
+        return Exprs.transform(expr, node -> isNulled(node) ? Exprs.nullOf(node.type()) : withoutNeedlessCast(foldNode(node)));
+    }
+
+    /** A date is compared with a midnight as with its day. That can't fail, and an index or a replica can test it. */
+    private static Expr withoutNeedlessCast(Expr node) {
+        if (node instanceof Expr.Compare(Comparison operator, Expr.Cast cast, Expr.Literal time)
+                && cast.operand().type().kind() == TypeKind.DATE
+                && cast.type().kind() == TypeKind.TIMESTAMP
+                && !cast.explicit()
+                && foldNode(new Expr.Cast(time, SqlType.DATE, true)) instanceof Expr.Literal day
+                && foldNode(new Expr.Cast(day, time.type(), true)).equals(time)) {
+            return new Expr.Compare(operator, cast.operand(), day);
+        }
+        return node;
     }
 
     private static boolean isNulled(Expr node) {
