@@ -6,7 +6,6 @@ import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.dataflow.lower.JoinOrder;
 import io.freshet.dataflow.lower.Lowering;
 import io.freshet.dataflow.lower.Sentries;
 import io.freshet.dataflow.lower.Time;

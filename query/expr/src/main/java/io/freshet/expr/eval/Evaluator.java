@@ -67,13 +67,12 @@ public final class Evaluator {
 
     /** A date is compared with a midnight as with its day. That can't fail, and an index or a replica can test it. */
     private static Expr withoutNeedlessCast(Expr node) {
-        if (node instanceof Expr.Compare(Comparison operator, Expr.Cast cast, Expr.Literal time)
-                && cast.operand().type().kind() == TypeKind.DATE
-                && cast.type().kind() == TypeKind.TIMESTAMP
-                && !cast.explicit()
+        if (node instanceof Expr.Compare(Comparison operator, Expr.Call cast, Expr.Literal time)
+                && cast.name().equals(Builtins.COMPARED_TIMESTAMP)
+                && time.type().kind() == TypeKind.TIMESTAMP
                 && foldNode(new Expr.Cast(time, SqlType.DATE, true)) instanceof Expr.Literal day
                 && foldNode(new Expr.Cast(day, time.type(), true)).equals(time)) {
-            return new Expr.Compare(operator, cast.operand(), day);
+            return new Expr.Compare(operator, cast.arguments().getFirst(), day);
         }
         return node;
     }
