@@ -1,10 +1,10 @@
 package io.freshet.storage;
 
-import java.util.stream.Stream;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link SpillingMap} at one time: layers in memory over what is on disk, in which a key's topmost entry counts. */
@@ -86,7 +86,9 @@ public final class MapImage implements RowMapView {
 
     /** What lies over {@link #ownFiles}, the topmost first. A removed key has an empty value. */
     public List<RowMapView> inMemory() {
-        return layers.stream().flatMap(layer -> Stream.of(layer.rows(), layer.removed())).toList();
+        return layers.stream()
+                .flatMap(layer -> Stream.of(layer.rows(), layer.removed()))
+                .toList();
     }
 
     /** The map on disk that {@link #scanChanges} amends, or null if there is none that a checkpoint can refer to. */

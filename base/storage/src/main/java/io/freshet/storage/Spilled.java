@@ -33,8 +33,8 @@ public final class Spilled {
     private record Read(Slice key, @Nullable Slice value) {}
 
     private final Files files;
-private final long size;
-private final long byteSize;
+    private final long size;
+    private final long byteSize;
     private final DiskMap.Snapshot entries;
 
     /** No key on disk has a higher rank. New keys mostly do, so looking for a duplicate of one reads nothing. */
@@ -50,8 +50,8 @@ private final long byteSize;
     Spilled(Files files, long size, long byteSize, long ceiling) {
         long pages = Math.max(size / PAGE_ENTRIES, Math.min(2 * size, byteSize / PAGE_BYTES));
         this.files = files;
-this.size = size;
-this.byteSize = byteSize;
+        this.size = size;
+        this.byteSize = byteSize;
         this.ceiling = ceiling;
         this.entries = files.slot == null ? files.map.snapshot() : new PackSlot(files.map.snapshot(), files.slot);
         this.recent = new Read[files.slot == null ? RECENT_READS : RECENT_READS_IN_A_PACK];

@@ -6,6 +6,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.read.Access;
@@ -22,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Which rows of a snapshot of one table a reader may want. A replica may send others too, so the reader still tests its condition.
  *
  * @param filter over the selected columns. Rows for which it is false or NULL are left out.
- * @param keys if not null, those under which the rows are stored
+ * @param keys if not null, those under which the rows are stored, without any partition's tag
+ * @param partitioned whether the stored keys may have such tags
  * @param fillsViews if not, the read gives way to those that do
  */
-public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean fillsViews) {
+public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean partitioned, boolean fillsViews) {
     /** A replica looks them up in one turn of its loop. */
     private static final int MOST_KEYS = 1024;
 
@@ -48,19 +50,19 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean fillsV
      * @param condition over the table's columns, with literals for its constants
      */
     public static Narrowing of(TableDef table, int[] columns, Expr condition) {
-        
+
         List<byte[]> keys = switch (pathTo(table, condition)) {
             case AccessPath.ByKey byKey ->
                 byKey.keys().stream().map(key -> storedKey(table, key)).toList();
             case AccessPath.Nothing _ -> List.of();
             default -> null;
         };
-        return new Narrowing(safePart(columns, condition), keys, false);
+        return new Narrowing(safePart(columns, condition), keys, table.heirs().partitioned(), false);
     }
 
     /** The same for the first fill of some views. */
     public static Narrowing ofFill(int[] columns, Expr condition) {
-        return new Narrowing(safePart(columns, condition), null, true);
+        return new Narrowing(safePart(columns, condition), null, false, true);
     }
 
     private static Expr safePart(int[] columns, Expr condition) {
@@ -85,11 +87,29 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean fillsV
             if (table.upstream() == null) {
                 ValueType.of(type.withoutModifier()).key(values.get(part)).addTo(key);
             } else {
-                key.addBytes(ValueType.of(type.kind().isInteger() ? SqlType.INT8 : SqlType.of(type.kind()))
-                        .formatUtf8(values.get(part)));
+                key.addBytes(textOf(type, values.get(part)));
             }
         }
         return key.toBytes();
+    }
+
+    /** A value that the column can't hold equals none of its rows', so any text will do for it. */
+    private static byte[] textOf(SqlType type, Datum value) {
+        Datum stored = isShapedByModifier(type)
+                        && Evaluator.foldNode(
+                                        new Expr.Cast(new Expr.Literal(value, type.withoutModifier()), type, true))
+                                instanceof Expr.Literal shaped
+                ? shaped.value()
+                : value;
+        return ValueType.of(type.kind().isInteger() ? SqlType.INT8 : SqlType.of(type.kind()))
+                .formatUtf8(stored);
+    }
+
+    /** A scale or a length leaves equal values only one way to be written. */
+    private static boolean isShapedByModifier(SqlType type) {
+        return (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.BPCHAR)
+                && type.hasModifier()
+                && type.collation().deterministic();
     }
 
     private record PrimaryKey(TableDef table) implements Indexes {
@@ -98,14 +118,13 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean fillsV
             return table.types();
         }
 
-        /** The keys of a partitioned table's rows also say which partition they are in. */
         @Override
         public List<List<Integer>> hashed() {
             boolean isKnown = table.upstream() == null
-                    || (!table.heirs().partitioned()
-                            && table.primaryKey().stream()
-                                    .map(column -> table.columns().get(column).type())
-                                    .allMatch(type -> WRITTEN_ALIKE.contains(type.kind()) && type.hasUniqueEncoding()));
+                    || table.primaryKey().stream()
+                            .map(column -> table.columns().get(column).type())
+                            .allMatch(type -> isShapedByModifier(type)
+                                    || (WRITTEN_ALIKE.contains(type.kind()) && type.hasUniqueEncoding()));
             return isKnown && !table.primaryKey().isEmpty() ? List.of(table.primaryKey()) : List.of();
         }
 

@@ -1,16 +1,17 @@
 package io.freshet.source;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.core.KeyRange;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Snapshots of a table that is mostly on disk, where the second reads the columns that the first has copied. */
 class SpilledSnapshotsTest {
@@ -24,8 +25,11 @@ class SpilledSnapshotsTest {
         int[] columns = IntStream.range(0, scan.table().columns().size()).toArray();
         Collected collected = new Collected();
         for (int range = 0; range < ranges; range++) {
-            Selection selection = new Selection(List.of(Selection.TableColumns.of(scan.table(), columns)), new KeyRange(range, ranges), 3);
-            source.reader.open(selection, Narrowing.ofFill(columns, scan.where())).snapshot(position, collected);
+            Selection selection = new Selection(
+                    List.of(Selection.TableColumns.of(scan.table(), columns)), new KeyRange(range, ranges), 3);
+            source.reader
+                    .open(selection, Narrowing.ofFill(columns, scan.where()))
+                    .snapshot(position, collected);
         }
         source.sim.runUntil(() -> collected.completed == ranges);
         assertThat(collected.entries).isEqualTo(collected.rows.size());
@@ -48,7 +52,8 @@ class SpilledSnapshotsTest {
                 "UPDATE s.accounts SET balance = balance + 1 WHERE id % 3 = 0")) {
             expected.put(SimulatedSource.position(source.commit(change)), source.select(query));
             source.sim.runFor(Duration.ofSeconds(2));
-            expected.forEach((position, rows) -> assertThat(snapshot(position, query, expected.size())).isEqualTo(rows));
+            expected.forEach((position, rows) ->
+                    assertThat(snapshot(position, query, expected.size())).isEqualTo(rows));
         }
     }
 
@@ -61,7 +66,9 @@ class SpilledSnapshotsTest {
         source.sim.runFor(Duration.ofSeconds(10));
         String query = "SELECT * FROM s.accounts WHERE grade > 3";
         for (int ranges : List.of(1, 2)) {
-            assertThat(snapshot(source.head(), query, ranges)).hasSizeGreaterThan(ROWS).isEqualTo(source.select(query));
+            assertThat(snapshot(source.head(), query, ranges))
+                    .hasSizeGreaterThan(ROWS)
+                    .isEqualTo(source.select(query));
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.optimize.ScanConditions;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
@@ -12,6 +11,7 @@ import io.freshet.dataflow.lower.Time;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
+import io.freshet.dataflow.optimize.ScanConditions;
 import io.freshet.dataflow.optimize.Technique;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 
 /** A compiled group of views. It is immutable, and equal arguments compile to the same dataflow on every node. */
 public final class Dataflow {
@@ -61,7 +60,8 @@ public final class Dataflow {
         Graph graph = new Graph();
         Lowered lowered = lower(graph, views, definitions);
         List<Node> results = Time.replaceNow(graph, lowered.results());
-        Program program = Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, hints::sizeOf, techniques);
+        Program program =
+                Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, hints::sizeOf, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 
@@ -73,10 +73,11 @@ public final class Dataflow {
     /** The tables to feed, in the cheapest order for a first fill. */
     public List<TableInput> inputs() {
         ScanConditions conditions = new ScanConditions(program);
-return program.sources().stream()
+        return program.sources().stream()
                 .map(source -> new TableInput(
                         ((Plan.TableScan) ((Op.Source) source.node().op()).scan()).table(),
-                        source.live().stream().boxed().toList(), conditions.of(source.node())))
+                        source.live().stream().boxed().toList(),
+                        conditions.of(source.node())))
                 .toList();
     }
 
@@ -109,10 +110,7 @@ return program.sources().stream()
     private record Lowered(List<Node> results, List<Node> sentries) {}
 
     /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
-    private static Lowered lower(
-            Graph graph,
-            List<ViewDef> views,
-            Collection<ViewDef> definitions) {
+    private static Lowered lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions) {
         Map<Long, ViewDef> byId = new HashMap<>();
         definitions.forEach(view -> byId.put(view.id(), view));
         views.forEach(view -> byId.put(view.id(), view));

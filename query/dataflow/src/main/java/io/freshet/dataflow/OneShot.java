@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
@@ -14,6 +13,7 @@ import io.freshet.dataflow.lower.Sentries;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
+import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.Plan;
 import java.util.LinkedHashMap;
@@ -62,7 +62,8 @@ public final class OneShot {
                     List.of(Lowering.alone(graph, plan)),
                     Sentries.ofQuery(graph, plan, followed),
                     1,
-                    Hints.ofRows(Map.of()), sizes,
+                    Hints.ofRows(Map.of()),
+                    sizes,
                     Set.of());
             this.profiler = new Profiler(program, ONE_VIEW);
             this.growing = InputEnds.growing(program);
@@ -101,8 +102,8 @@ public final class OneShot {
     }
 
     /** The operators that would compute a plan, each after its inputs. */
-    public static List<OperatorProfile> explain(Plan plan) {
-        return new Compiled(plan, Sentries.followedIn(Stream.of(plan))).profiler.operatorsOf(0);
+    public static List<OperatorProfile> explain(Plan plan, Function<Plan, ScanSize> sizes) {
+        return new Compiled(plan, Sentries.followedIn(Stream.of(plan)), sizes).profiler.operatorsOf(0);
     }
 
     /** Computes a plan from whole inputs. */

@@ -1,15 +1,15 @@
 package io.freshet.dataflow;
 
-import io.freshet.expr.eval.Evaluator;
-import io.freshet.core.row.Vector;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
+import io.freshet.core.row.Vector;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.state.TestOverflow;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +60,8 @@ final class Ranges {
         RowReader reader = new RowReader();
         RowBuilder row = new RowBuilder();
         // As a replica may, this leaves out rows that are said not to matter.
-        Vector matters = Evaluator.compile(inputs.get(input).condition()).evaluate(changes.toColumns(table.columns().size()), changes.size());
+        Vector matters = Evaluator.compile(inputs.get(input).condition())
+                .evaluate(changes.toColumns(table.columns().size()), changes.size());
         RowBatch.Cursor cursor = changes.cursor();
         for (int i = 0; cursor.next(); i++) {
             if (ranges.size() > 1 && !Evaluator.isTrue(matters, i) && !matters.isError(i)) {

@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.source.Narrowing;
 import io.freshet.controller.placement.Run;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
@@ -9,6 +8,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.TableInput;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
+import io.freshet.source.Narrowing;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceChanges;
 import io.freshet.source.SourceReader;
@@ -254,7 +254,8 @@ final class StepInput {
             KeyRange keys = new KeyRange(range.index() * parts + part, range.count() * parts);
             int[] table = {input};
             Selection selection = select(table, keys);
-            Narrowing narrowing = Narrowing.ofFill(selection.tables().getFirst().columns(), inputs.get(input).condition());
+            Narrowing narrowing = Narrowing.ofFill(
+                    selection.tables().getFirst().columns(), inputs.get(input).condition());
             Feed<RowStream> feed = new Feed<>(
                     source,
                     table,

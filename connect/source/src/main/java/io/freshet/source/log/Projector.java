@@ -71,8 +71,8 @@ public final class Projector {
 
     /** Adds a row that has only the selected columns. */
     public void addProjected(int table, long keyHash, byte[] row, int length) {
-gathered[table * selection.slices() + selection.sliceOf(keyHash)].add(1, row, 0, length);
-byteSize += length;
+        gathered[table * selection.slices() + selection.sliceOf(keyHash)].add(1, row, 0, length);
+        byteSize += length;
     }
 
     /** Adds the selected ones among these changes. An update's two rows are adjacent. */
@@ -149,6 +149,7 @@ byteSize += length;
     private RowBuilder project(int table, Slice row, RowBuilder out) {
         Selection.TableColumns wanted = selection.tables().get(table);
         Slice whole = paddings[table].apply(row, padded);
-        return reader.wrapFirst(whole.data(), whole.offset(), whole.length(), widths[table]).project(wanted.columns(), out.clear());
+        return reader.wrapFirst(whole.data(), whole.offset(), whole.length(), widths[table])
+                .project(wanted.columns(), out.clear());
     }
 }

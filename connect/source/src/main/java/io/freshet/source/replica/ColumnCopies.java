@@ -1,15 +1,16 @@
 package io.freshet.source.replica;
 
-import io.freshet.source.state.Table;
-import io.freshet.source.state.Database;
-import java.time.Duration;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Table;
+import io.freshet.storage.Spilled;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.freshet.runtime.Pool;
-import io.freshet.storage.Spilled;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Decides which of a replica's tables have a {@link ColumnCopy}. One goes when its table spills again, nobody scans it, or the disk fills. */
 final class ColumnCopies {
     private static final Duration PERIOD = Duration.ofMillis(500);
@@ -41,7 +42,9 @@ final class ColumnCopies {
     ColumnCopy of(long table, Spilled rows) {
         Kept known = kept.get(rows);
         if (known == null
-                && (rows.byteSize() > rows.size() * MOST_ROW_BYTES || !isCurrent(table, rows) || !hasRoomFor(rows.byteSize()))) {
+                && (rows.byteSize() > rows.size() * MOST_ROW_BYTES
+                        || !isCurrent(table, rows)
+                        || !hasRoomFor(rows.byteSize()))) {
             return null;
         }
         ColumnCopy copy = known == null ? new ColumnCopy(rows, env.disk()) : known.copy;
@@ -51,19 +54,22 @@ final class ColumnCopies {
 
     private boolean isCurrent(long table, Spilled rows) {
         Table now = database.get().find(table);
-return now != null && rows.equals(now.ownFiles());
+        return now != null && rows.equals(now.ownFiles());
     }
 
     private boolean hasRoomFor(long more) {
         long bytes = more + kept.keySet().stream().mapToLong(Spilled::byteSize).sum();
-        return bytes / MOST_TIMES_MEMORY <= env.mapMemoryBytes() && bytes * SPARE_ROOM <= env.disk().freeBytes() - SnapshotRead.MIN_FREE_BYTES;
+        return bytes / MOST_TIMES_MEMORY <= env.mapMemoryBytes()
+                && bytes * SPARE_ROOM <= env.disk().freeBytes() - SnapshotRead.MIN_FREE_BYTES;
     }
 
     private void sweep() {
         boolean isCrowded = !kept.isEmpty() && !hasRoomFor(0);
         kept.entrySet().removeIf(entry -> {
             Kept each = entry.getValue();
-            boolean goes = isCrowded || !isCurrent(each.table, entry.getKey()) || env.nanoTime() - each.usedNanos > KEPT_UNUSED.toNanos();
+            boolean goes = isCrowded
+                    || !isCurrent(each.table, entry.getKey())
+                    || env.nanoTime() - each.usedNanos > KEPT_UNUSED.toNanos();
             if (goes) {
                 env.pool().execute(Pool.Priority.SPARE, each.copy::close);
             }

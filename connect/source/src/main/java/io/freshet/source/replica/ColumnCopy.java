@@ -1,22 +1,23 @@
 package io.freshet.source.replica;
 
-import java.util.zip.CRC32C;
 import io.freshet.core.Check;
-import java.util.concurrent.ConcurrentHashMap;
-import io.freshet.runtime.disk.DiskException;
-import java.util.function.Function;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.ScratchFile;
 import io.freshet.core.storage.ScratchFiles;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.storage.Spilled;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A table's spilled rows once more, as {@link Stripe}s in a scratch file. The first scan that passes a stripe writes it, and later ones read
  * only the columns that they need. It is a cache: once it is closed or its file has failed, scans read the rows again. Any thread may use it.
@@ -98,17 +99,24 @@ final class ColumnCopy {
             return;
         }
         List<byte[]> parts = stripe.parts();
-        RowBuilder all = new RowBuilder(parts.stream().mapToInt(part -> part.length).sum() + RowFormat.SLACK);
+        RowBuilder all =
+                new RowBuilder(parts.stream().mapToInt(part -> part.length).sum() + RowFormat.SLACK);
         long[] bounds = new long[parts.size() + 1];
         bounds[0] = length;
         for (int i = 0; i < parts.size(); i++) {
-            bounds[i + 1] = length + all.addEncoded(parts.get(i), 0, parts.get(i).length).length();
+            bounds[i + 1] = length
+                    + all.addEncoded(parts.get(i), 0, parts.get(i).length).length();
         }
         ScratchFile open = Objects.requireNonNullElseGet(file, scratch::newFile);
         file = open;
         open.append(all.data(), all.length());
         length += all.length();
-        written.put(end, new Written(stripe.rows(), bounds, parts.stream().mapToInt(ColumnCopy::checksumOf).toArray()));
+        written.put(
+                end,
+                new Written(
+                        stripe.rows(),
+                        bounds,
+                        parts.stream().mapToInt(ColumnCopy::checksumOf).toArray()));
     }
 
     private static int checksumOf(byte[] bytes) {

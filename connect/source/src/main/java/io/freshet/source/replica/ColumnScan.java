@@ -1,17 +1,17 @@
 package io.freshet.source.replica;
 
-import java.util.BitSet;
 import io.freshet.core.Bytes;
 import io.freshet.core.storage.RowMapView;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntFunction;
-import java.util.Optional;
-import io.freshet.source.log.Projector;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.source.Selection;
 import io.freshet.core.storage.Slice;
+import io.freshet.source.Selection;
+import io.freshet.source.log.Projector;
 import io.freshet.source.state.TableView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
 /** Reads one table's wanted rows from its {@link ColumnCopy}. Columns are decoded only for the rows that have passed the tests so far. */
 final class ColumnScan {
     private static final int FILTER_BITS = 1 << 16;
@@ -25,7 +25,6 @@ final class ColumnScan {
     private final Projector output;
     private final int table;
     private final Selection.TableColumns wanted;
-    
 
     private record Passed(IntArrayList rows, Stripe.Values keys, Stripe.Values[] columns) {}
 
@@ -45,13 +44,14 @@ final class ColumnScan {
     /** Gives the rows from one place to the end of its stripe, but not beyond {@code to}, and returns where it stopped. */
     long scanStripe(long from, long to) {
         long end = Math.min(to, copy.stripeEnd(from));
-copy.read(from, this::test).ifPresent(passed -> give(passed, from, end));
-return end;
+        copy.read(from, this::test).ifPresent(passed -> give(passed, from, end));
+        return end;
     }
 
     private Optional<Passed> test(Stripe stripe) {
         IntFunction<Stripe.Values> selected = place -> stripe.column(wanted.columns()[place], wanted.padding());
-        IntArrayList rows = narrowed.passing(stripe.rows(), (place, some, count) -> selected.apply(place).at(some, count));
+        IntArrayList rows = narrowed.passing(
+                stripe.rows(), (place, some, count) -> selected.apply(place).at(some, count));
         if (rows.isEmpty()) {
             return Optional.empty();
         }
@@ -62,12 +62,15 @@ return end;
 
     private void give(Passed passed, long from, long to) {
         BitSet mayBeHidden = placesAbove(from, to, passed.rows.size());
-        byte[] row = new byte[Arrays.stream(passed.columns).mapToInt(Stripe.Values::longest).sum() + 2 * Long.BYTES];
+        byte[] row = new byte
+                [Arrays.stream(passed.columns).mapToInt(Stripe.Values::longest).sum() + 2 * Long.BYTES];
         for (int i = 0; i < passed.rows.size(); i++) {
             int at = passed.rows.getInt(i);
             long hash = passed.keys.bytes(at).hash();
             long place = Slice.placeOf(hash);
-            if (place >= from && place < to && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
+            if (place >= from
+                    && place < to
+                    && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
                 output.addProjected(table, hash, row, assemble(passed.columns, at, row));
             }
         }

@@ -31,7 +31,6 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
     private @Nullable Projector projector;
 
-    
     private @Nullable Narrowing narrowing;
 
     private @Nullable ActiveRead active;
@@ -223,12 +222,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         Projector selected = Check.notNull(projector, "the stream's selection");
         return switch (read) {
             case ReadProtocol.ReadSnapshot snapshot ->
-                new SnapshotRead(
-                        snapshot,
-                        selected,
-                        NarrowedRead.of(narrowing),
-                        replica, env.disk(),
-                        entries);
+                new SnapshotRead(snapshot, selected, NarrowedRead.of(narrowing), replica, env.disk(), entries);
             case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
             case ReadProtocol.ReadLog whole -> new LogRead(entries.walk(whole.range()), replica.database());
         };

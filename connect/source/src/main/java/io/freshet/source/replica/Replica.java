@@ -34,7 +34,7 @@ public final class Replica {
     private final Storage storage;
     private final Housekeeper housekeeper;
     private final Readers readers;
-private final ColumnCopies columnCopies;
+    private final ColumnCopies columnCopies;
     private final Pusher pusher;
     private final List<PeerFeed> peers = new ArrayList<>();
     private final ReplicaLog log;
@@ -55,7 +55,7 @@ private final ColumnCopies columnCopies;
         this.builtIn = env.config().isBuiltIn(Check.notNull(env.self().source(), "the replica's source"));
         this.database = emptyDatabase(env);
         this.readers = new Readers(env);
-this.columnCopies = new ColumnCopies(env, () -> database);
+        this.columnCopies = new ColumnCopies(env, () -> database);
         // A capture node has many replicas, which must also say on their own loops which tables they know.
         this.pusher =
                 builtIn ? new Pusher(env.fork("push"), _ -> true) : new Pusher(env, table -> database.defines(table));

@@ -1,13 +1,12 @@
 package io.freshet.source.replica;
 
-import io.freshet.source.SourceReader;
-import io.freshet.storage.Spilled;
 import io.freshet.core.KeyRange;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.source.Selection;
+import io.freshet.source.SourceReader;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogWalk;
 import io.freshet.source.log.Projector;
@@ -15,6 +14,7 @@ import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.TableView;
 import io.freshet.source.wire.ReadProtocol;
+import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -52,14 +52,14 @@ final class SnapshotRead implements ActiveRead {
 
     private final Storage storage;
     private final ColumnCopies copies;
-private final Disk disk;
+    private final Disk disk;
 
     /** Found on any thread, and not yet in {@link #oldRows}, which belong to the loop since they may spill. */
     private final List<OldRow> found = new ArrayList<>();
 
     private final long position;
     private final Projector projector;
-    
+
     /** Gathers the rows that have already passed {@link #narrowed}. */
     private final Projector passed;
 
@@ -88,11 +88,11 @@ private final Disk disk;
             Disk disk,
             EntryReader entries) {
         Database database = replica.database();
-KeyRange range = projector.selection().range();
+        KeyRange range = projector.selection().range();
         this.narrowed = narrowed;
         this.storage = replica.storage();
-this.copies = replica.columnCopies();
-this.passed = new Projector(projector.selection());
+        this.copies = replica.columnCopies();
+        this.passed = new Projector(projector.selection());
         this.disk = disk;
         this.position = read.upto();
         this.projector = projector;
@@ -168,7 +168,8 @@ this.passed = new Projector(projector.selection());
             long id = projector.selection().tables().get(table).tableId();
             scanned = tables.get(table).underImageOf(oldRows.get(id));
             Spilled spilled = scanned.ownFiles();
-            ColumnCopy copy = spilled == null || projector.paddingBytes() > MOST_STRIPE_PADDING ? null : copies.of(id, spilled);
+            ColumnCopy copy =
+                    spilled == null || projector.paddingBytes() > MOST_STRIPE_PADDING ? null : copies.of(id, spilled);
             if (copy != null) {
                 scanned = scanned.overFiles();
                 columns = new ColumnScan(copy, scanned, narrowed, passed, table);
@@ -178,7 +179,8 @@ this.passed = new Projector(projector.selection());
 
     private ReadProtocol.Chunk nextChunk() {
         for (int pages = 0;
-                table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() + passed.byteSize() < CHUNK_BYTES; pages++) {
+                table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() + passed.byteSize() < CHUNK_BYTES;
+                pages++) {
             if (columns == null) {
                 scanPage(endPlace);
             } else {
@@ -195,8 +197,8 @@ this.passed = new Projector(projector.selection());
             }
         }
         scanned = TableView.empty();
-columns = null;
-ReadProtocol.Read rest = table < tables.size() ? new ReadProtocol.ReadSnapshot(position, table, place) : null;
+        columns = null;
+        ReadProtocol.Read rest = table < tables.size() ? new ReadProtocol.ReadSnapshot(position, table, place) : null;
         List<SourceReader.TableRows> rows = new ArrayList<>(passed.take());
         rows.addAll(narrowed.passing(projector.take()));
         return new ReadProtocol.RowChunk(rows, rest);

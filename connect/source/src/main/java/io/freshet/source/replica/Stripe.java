@@ -1,18 +1,19 @@
 package io.freshet.source.replica;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.freshet.source.state.Overlay;
-import io.freshet.plan.Padding;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
-import io.freshet.core.storage.Slice;
-import io.freshet.storage.Spilled;
 import io.freshet.core.row.Vector;
+import io.freshet.core.storage.Slice;
+import io.freshet.plan.Padding;
+import io.freshet.source.state.Overlay;
+import io.freshet.storage.Spilled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows in a stretch of a table's places, as <i>parts</i> that each have one encoded value for every row: the keys, the tails,
  * and then each column that all the rows have. A tail is the rest of a row that was written after columns had been added.
@@ -27,11 +28,11 @@ final class Stripe {
         static Values of(byte[] data, int count) {
             int[] starts = new int[count + 1];
             int at = 0;
-int longest = 0;
- for (int row = 1; row <= count; row++) {
+            int longest = 0;
+            for (int row = 1; row <= count; row++) {
                 at = RowFormat.skip(data, at);
                 starts[row] = at;
-longest = Math.max(longest, at - starts[row - 1]);
+                longest = Math.max(longest, at - starts[row - 1]);
             }
             return new Values(data, starts, longest);
         }

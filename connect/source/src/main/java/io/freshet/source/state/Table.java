@@ -1,6 +1,5 @@
 package io.freshet.source.state;
 
-import io.freshet.storage.Spilled;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Filler;
 import io.freshet.core.storage.RowMap;
@@ -9,6 +8,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import io.freshet.storage.MapOwner;
+import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,14 +1,14 @@
 package io.freshet.source.state;
 
-import io.freshet.storage.MapImage;
-import org.jspecify.annotations.Nullable;
-import io.freshet.storage.Spilled;
-import java.util.stream.Stream;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.storage.MapImage;
+import io.freshet.storage.Spilled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table as layers, in which a key's topmost entry counts. It is as fixed as its layers are: made of images, it never
@@ -56,7 +56,10 @@ public record TableView(List<RowMapView> layers) {
 
     /** How many places hold about so many bytes of entries. */
     public long placesOf(long bytes) {
-        return Math.max(1, RowMapView.END / (1 + layers.stream().mapToLong(RowMapView::byteSize).sum() / bytes));
+        return Math.max(
+                1,
+                RowMapView.END
+                        / (1 + layers.stream().mapToLong(RowMapView::byteSize).sum() / bytes));
     }
 
     /** Visits the rows in the next page from {@code from}, but not beyond {@code to}, and returns where it stopped. */

@@ -193,8 +193,6 @@ final class Facts {
                 .toList();
     }
 
-    
-
     private static List<Set<Integer>> projectedKeys(Op.Project project, Node input) {
         return input.uniqueKeys().stream()
                 .map(key -> key.stream()

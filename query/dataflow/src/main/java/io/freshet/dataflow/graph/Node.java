@@ -1,9 +1,9 @@
 package io.freshet.dataflow.graph;
 
-import io.freshet.plan.read.Conditions;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.read.Conditions;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;

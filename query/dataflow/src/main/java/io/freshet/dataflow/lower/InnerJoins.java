@@ -2,7 +2,6 @@ package io.freshet.dataflow.lower;
 
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
-
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.JoinKind;
@@ -10,7 +9,6 @@ import io.freshet.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
@@ -47,7 +45,7 @@ final class InnerJoins {
 
     Node lower(Plan plan) {
         List<Expr> outputs = flatten(plan);
-        
+
         places = new int[width];
         Arrays.fill(places, NOT_JOINED);
         Node joined = waiting.getFirst().node();

@@ -39,7 +39,6 @@ public final class Lowering {
     private final IdentityHashMap<Plan, Node> lowered = new IdentityHashMap<>();
 
     private int loops;
-    
 
     /** Lowers plans that are among these views', which may have been bound to different revisions of a table. */
     public Lowering(Graph graph, Collection<ViewDef> group) {
@@ -58,7 +57,7 @@ public final class Lowering {
     }
 
     /** Lowers a view, after those that it reads. */
-public Node view(long id, Plan plan) {
+    public Node view(long id, Plan plan) {
         Node result = lower(plan);
         views.put(id, result);
         return result;
@@ -106,8 +105,7 @@ public Node view(long id, Plan plan) {
             case Plan.Join join
             when join.kind() != JoinKind.INNER ->
                 joins.join(join.kind(), lower(join.left()), lower(join.right()), join.condition());
-            case Plan.Join _, Plan.Filter _ ->
-                new InnerJoins(graph, filters, joins, this::lower).lower(plan);
+            case Plan.Join _, Plan.Filter _ -> new InnerJoins(graph, filters, joins, this::lower).lower(plan);
             case Plan.Aggregate written -> {
                 Plan.Aggregate aggregate = FirstRows.ofWindows(written);
                 yield aggregates.aggregate(lower(aggregate.input()), aggregate.keys(), aggregate.calls());

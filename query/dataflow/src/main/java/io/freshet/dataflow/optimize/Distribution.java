@@ -1,7 +1,6 @@
 package io.freshet.dataflow.optimize;
 
 import io.freshet.dataflow.graph.Fold;
-import java.util.OptionalDouble;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -29,9 +29,7 @@ final class Distribution {
      */
     private static final double MAX_LOCAL_GROUPS = 1000;
 
-    
-
-/** Every stage costs each step a trip over the network, so what lies deeper than this runs in one range. */
+    /** Every stage costs each step a trip over the network, so what lies deeper than this runs in one range. */
     private static final int MAX_STAGE = 10;
 
     private final Graph graph;
@@ -107,7 +105,8 @@ final class Distribution {
             return aggregate(merging, exchange(local, merging.keys()));
         }
         // Without its constants the key is often that of a join above, which then needs no exchange.
-        List<Integer> varying = aggregate.keys().stream().filter(key -> !input.isConstant(key)).toList();
+        List<Integer> varying =
+                aggregate.keys().stream().filter(key -> !input.isConstant(key)).toList();
         return aggregate(aggregate, exchange(input, varying));
     }
 
@@ -177,8 +176,9 @@ final class Distribution {
     private Node exchangeSide(Node side, List<Integer> key, OptionalDouble keyValues) {
         if (side.op() instanceof Op.Aggregate(List<Integer> groups, List<Fold> folds, boolean partial)
                 && partial
-                && placementOf(side).isEmpty() && key.stream().allMatch(column -> column < groups.size())
-                && keyValues.orElse(0) * ranges  > estimates.rows(side.input())) {
+                && placementOf(side).isEmpty()
+                && key.stream().allMatch(column -> column < groups.size())
+                && keyValues.orElse(0) * ranges > estimates.rows(side.input())) {
             Node rows = exchange(side.input(), key.stream().map(groups::get).toList());
             return aggregate(new Op.Aggregate(groups, folds, false), rows);
         }

@@ -70,7 +70,8 @@ final class Estimates {
                 ? own
                 : Origin.of(node, key.getFirst()).stream()
                         .filter(origin -> origin.table().primaryKey().equals(List.of(origin.column())))
-                        .mapToDouble(origin -> hints.tableRows().getOrDefault(origin.table().id(), 0L))
+                        .mapToDouble(origin ->
+                                hints.tableRows().getOrDefault(origin.table().id(), 0L))
                         .filter(count -> count > 0)
                         .findAny();
     }

@@ -1,12 +1,12 @@
 package io.freshet.dataflow.optimize;
 
-import io.freshet.plan.Plan;
-import io.freshet.plan.TableDef;
 import io.freshet.core.SqlException;
 import io.freshet.dataflow.graph.Origin;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

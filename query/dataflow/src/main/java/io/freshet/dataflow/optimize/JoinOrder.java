@@ -1,23 +1,23 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.ArrayList;
 import io.freshet.core.Check;
-import java.util.Comparator;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import java.util.Optional;
-import io.freshet.plan.Plan;
-import java.util.stream.Stream;
 import io.freshet.dataflow.optimize.JoinTree.Leaf;
 import io.freshet.dataflow.optimize.JoinTree.Pair;
 import io.freshet.dataflow.optimize.JoinTree.Shape;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.Plan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the order of a {@link JoinTree} that stores the fewest rows, judged by its relations' sizes, keys and filters. */
 final class JoinOrder {
@@ -53,8 +53,12 @@ final class JoinOrder {
 
     /** Nothing unless every relation's size is known. */
     static Optional<JoinOrder> of(JoinTree tree, Function<Plan, ScanSize> scans) {
-        List<RelationSize> sizes = tree.relations().stream().map(relation -> RelationSize.of(relation, scans)).toList();
-        return sizes.stream().allMatch(size -> size.rows() > 0) ? Optional.of(new JoinOrder(tree, sizes, scans)) : Optional.empty();
+        List<RelationSize> sizes = tree.relations().stream()
+                .map(relation -> RelationSize.of(relation, scans))
+                .toList();
+        return sizes.stream().allMatch(size -> size.rows() > 0)
+                ? Optional.of(new JoinOrder(tree, sizes, scans))
+                : Optional.empty();
     }
 
     /** How many rows of the result there are for each of one relation's. */
@@ -63,7 +67,8 @@ final class JoinOrder {
     }
 
     Shape best() {
-        Shape best = Stream.concat(IntStream.range(0, count).mapToObj(start -> greedily(1 << start)), Stream.of(greedily(-1)))
+        Shape best = Stream.concat(
+                        IntStream.range(0, count).mapToObj(start -> greedily(1 << start)), Stream.of(greedily(-1)))
                 .min(Comparator.comparingDouble(this::cost))
                 .orElseThrow();
         return cost(best) * MARGIN < cost(tree.written()) ? best : tree.written();
@@ -71,12 +76,14 @@ final class JoinOrder {
 
     /** Keeps joining the two parts that give the fewest rows, of which the left must have one of these relations. */
     private Shape greedily(int growing) {
-        List<Shape> parts = new ArrayList<>(IntStream.range(0, count).mapToObj(Leaf::new).toList());
+        List<Shape> parts =
+                new ArrayList<>(IntStream.range(0, count).mapToObj(Leaf::new).toList());
         while (parts.size() > 1) {
             Pair next = parts.stream()
                     .filter(left -> (left.relations() & growing) != 0)
                     .flatMap(left -> parts.stream()
-                            .filter(right -> left.relations() != right.relations() && strongestKey(left.relations(), right.relations()) > 0)
+                            .filter(right -> left.relations() != right.relations()
+                                    && strongestKey(left.relations(), right.relations()) > 0)
                             .map(right -> new Pair(left, right)))
                     .min(Comparator.comparingDouble(pair -> rowsOf(pair.relations())))
                     .orElseThrow();
@@ -120,7 +127,8 @@ final class JoinOrder {
         double values = 0;
         for (int one = some; one != 0; one &= one - 1) {
             for (int other = others; other != 0; other &= other - 1) {
-                values = Math.max(values, keyValues[Integer.numberOfTrailingZeros(one)][Integer.numberOfTrailingZeros(other)]);
+                values = Math.max(
+                        values, keyValues[Integer.numberOfTrailingZeros(one)][Integer.numberOfTrailingZeros(other)]);
             }
         }
         return values;
@@ -131,22 +139,34 @@ final class JoinOrder {
         if (links.isEmpty()) {
             return 0;
         }
-        double referred = Math.max(rowsIfUnique(one, links.stream().map(JoinTree.Link::one)), rowsIfUnique(other, links.stream().map(JoinTree.Link::other)));
-        return referred > 0 ? referred : Math.max(1, Math.min(sizes.get(one).rows(), sizes.get(other).rows()) / NAMESAKES);
+        double referred = Math.max(
+                rowsIfUnique(one, links.stream().map(JoinTree.Link::one)),
+                rowsIfUnique(other, links.stream().map(JoinTree.Link::other)));
+        return referred > 0
+                ? referred
+                : Math.max(1, Math.min(sizes.get(one).rows(), sizes.get(other).rows()) / NAMESAKES);
     }
 
     private double rowsIfUnique(int relation, Stream<JoinTree.End> key) {
-        return isUniqueOn(tree.relations().get(relation), key.map(JoinTree.End::value)) ? sizes.get(relation).rows() : 0;
+        return isUniqueOn(tree.relations().get(relation), key.map(JoinTree.End::value))
+                ? sizes.get(relation).rows()
+                : 0;
     }
 
     /** A value that is converted from a key is taken for one too. */
     private boolean isUniqueOn(Node node, Stream<Expr> values) {
-        List<Integer> columns = values.filter(value -> !Exprs.canFail(value)).flatMap(value -> Exprs.columns(value).stream().boxed()).toList();
+        List<Integer> columns = values.filter(value -> !Exprs.canFail(value))
+                .flatMap(value -> Exprs.columns(value).stream().boxed())
+                .toList();
         return node.isUniqueOn(columns)
                 || switch (node.op()) {
-                    case Op.Source(Plan scan) -> !scans.apply(scan).key().isEmpty() && columns.containsAll(scans.apply(scan).key());
-                    case Op.Filter _ -> isUniqueOn(node.input(), columns.stream().map(node::column));
-                    case Op.Project project -> isUniqueOn(node.input(), columns.stream().map(project.outputs()::get));
+                    case Op.Source(Plan scan) ->
+                        !scans.apply(scan).key().isEmpty()
+                                && columns.containsAll(scans.apply(scan).key());
+                    case Op.Filter _ ->
+                        isUniqueOn(node.input(), columns.stream().map(node::column));
+                    case Op.Project project ->
+                        isUniqueOn(node.input(), columns.stream().map(project.outputs()::get));
                     default -> false;
                 };
     }

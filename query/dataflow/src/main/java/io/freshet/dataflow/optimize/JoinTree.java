@@ -1,19 +1,20 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.freshet.dataflow.graph.Condition;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.dataflow.graph.Graph;
-import java.util.stream.IntStream;
 import io.freshet.dataflow.graph.JoinKey;
-import io.freshet.plan.JoinKind;
-import java.util.List;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.JoinKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
  * A run of inner equijoins with the filters and projections between them, taken apart so that it can be put together in another order.
  * Nothing in it raises an error or searches a band, so every order gives the same rows and the same errors.
@@ -82,17 +83,27 @@ final class JoinTree {
     /** Whether a tree would take this node apart. */
     static boolean isInside(Node node) {
         return switch (node.op()) {
-            case Op.Join join -> join.kind() == JoinKind.INNER && join.band() == null && !join.keys().isEmpty();
-            case Op.Filter filter -> filter.conditions().stream().allMatch(c -> c.mode() == Condition.Mode.MAY_HOLD || !node.input().mayFail(c.expr()))
-                    && isInside(node.input());
-            case Op.Project project -> project.outputs().stream().allMatch(JoinTree::isSlight) && isInside(node.input());
+            case Op.Join join ->
+                join.kind() == JoinKind.INNER
+                        && join.band() == null
+                        && !join.keys().isEmpty();
+            case Op.Filter filter ->
+                filter.conditions().stream()
+                                .allMatch(c -> c.mode() == Condition.Mode.MAY_HOLD
+                                        || !node.input().mayFail(c.expr()))
+                        && isInside(node.input());
+            case Op.Project project ->
+                project.outputs().stream().allMatch(JoinTree::isSlight) && isInside(node.input());
             default -> false;
         };
     }
 
     /** A column, or one that has been converted to be a key. */
     private static boolean isSlight(Expr value) {
-        return value instanceof Expr.Column || (value.children().size() == 1 && !Exprs.canFail(value) && isSlight(value.children().getFirst()));
+        return value instanceof Expr.Column
+                || (value.children().size() == 1
+                        && !Exprs.canFail(value)
+                        && isSlight(value.children().getFirst()));
     }
 
     List<Node> relations() {
@@ -105,7 +116,10 @@ final class JoinTree {
 
     /** The links from one set of relations to another. */
     List<Link> linksBetween(int from, int to) {
-        return links.stream().flatMap(link -> Stream.of(link, link.reversed())).filter(link -> link.leads(from, to)).toList();
+        return links.stream()
+                .flatMap(link -> Stream.of(link, link.reversed()))
+                .filter(link -> link.leads(from, to))
+                .toList();
     }
 
     /** Where a column of the result comes from. */
@@ -129,21 +143,33 @@ final class JoinTree {
             int first = relationOfColumn.size();
             relationOfColumn.addAll(Collections.nCopies(node.width(), relations.size()));
             relations.add(node);
-            return new Part(new Leaf(relations.size() - 1), node.columns().stream().map(column -> Exprs.shiftColumns(column, first)).toList());
+            return new Part(
+                    new Leaf(relations.size() - 1),
+                    node.columns().stream()
+                            .map(column -> Exprs.shiftColumns(column, first))
+                            .toList());
         }
         Part below = takeApart(node.input());
         if (node.op() instanceof Op.Project project) {
-            return new Part(below.shape, project.outputs().stream().map(output -> Exprs.substitute(output, below.columns)).toList());
+            return new Part(
+                    below.shape,
+                    project.outputs().stream()
+                            .map(output -> Exprs.substitute(output, below.columns))
+                            .toList());
         }
         if (node.op() instanceof Op.Filter filter) {
-            filter.conditions().forEach(each -> conditions.add(each.map(test -> Exprs.substitute(test, below.columns))));
+            filter.conditions()
+                    .forEach(each -> conditions.add(each.map(test -> Exprs.substitute(test, below.columns))));
             return below;
         }
         Part right = takeApart(node.inputs().getLast());
         for (JoinKey key : ((Op.Join) node.op()).keys()) {
-            links.add(new Link(endOf(below.columns.get(key.left())), endOf(right.columns.get(key.right())), key.nullsMatch()));
+            links.add(new Link(
+                    endOf(below.columns.get(key.left())), endOf(right.columns.get(key.right())), key.nullsMatch()));
         }
-        return new Part(new Pair(below.shape, right.shape), Stream.concat(below.columns.stream(), right.columns.stream()).toList());
+        return new Part(
+                new Pair(below.shape, right.shape),
+                Stream.concat(below.columns.stream(), right.columns.stream()).toList());
     }
 
     private End endOf(Expr value) {
@@ -156,28 +182,43 @@ final class JoinTree {
         if (shape instanceof Leaf(int index)) {
             int first = relationOfColumn.indexOf(index);
             Node node = relations.get(index);
-            return new Built(node, IntStream.range(first, first + node.width()).boxed().toList());
+            return new Built(
+                    node, IntStream.range(first, first + node.width()).boxed().toList());
         }
         Pair pair = (Pair) shape;
         List<Link> keys = linksBetween(pair.left.relations(), pair.right.relations());
         List<Integer> columns = new ArrayList<>();
-        Graph.Extended left = keyed(graph, build(graph, pair.left, untested), keys.stream().map(Link::one), columns);
-        Graph.Extended right = keyed(graph, build(graph, pair.right, untested), keys.stream().map(Link::other), columns);
-        Op.Join join = new Op.Join(JoinKind.INNER, IntStream.range(0, keys.size())
-                .mapToObj(i -> new JoinKey(left.places().get(i), right.places().get(i), keys.get(i).nullsMatch))
-                .toList());
+        Graph.Extended left =
+                keyed(graph, build(graph, pair.left, untested), keys.stream().map(Link::one), columns);
+        Graph.Extended right =
+                keyed(graph, build(graph, pair.right, untested), keys.stream().map(Link::other), columns);
+        Op.Join join = new Op.Join(
+                JoinKind.INNER,
+                IntStream.range(0, keys.size())
+                        .mapToObj(i ->
+                                new JoinKey(left.places().get(i), right.places().get(i), keys.get(i).nullsMatch))
+                        .toList());
         Built joined = new Built(graph.add(join, left.node(), right.node()), columns);
         List<Condition> due = untested.stream()
                 .filter(condition -> Exprs.columns(condition.expr()).stream().allMatch(columns::contains))
                 .distinct()
                 .toList();
         untested.removeAll(due);
-        return new Built(graph.filter(joined.node, due.stream().map(condition -> condition.map(joined::own)).toList()), columns);
+        return new Built(
+                graph.filter(
+                        joined.node,
+                        due.stream()
+                                .map(condition -> condition.map(joined::own))
+                                .toList()),
+                columns);
     }
 
     /** A side with its keys as columns. What each of its columns is goes to {@code columns}. */
     private Graph.Extended keyed(Graph graph, Built side, Stream<End> keys, List<Integer> columns) {
-        Graph.Extended keyed = graph.extend(side.node, keys.map(key -> side.own(Exprs.shiftColumns(key.value, relationOfColumn.indexOf(key.relation)))).toList());
+        Graph.Extended keyed = graph.extend(
+                side.node,
+                keys.map(key -> side.own(Exprs.shiftColumns(key.value, relationOfColumn.indexOf(key.relation))))
+                        .toList());
         columns.addAll(side.columns);
         columns.addAll(Collections.nCopies(keyed.node().width() - side.node.width(), -1));
         return keyed;

@@ -1,13 +1,13 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.function.Function;
-import io.freshet.plan.Plan;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.plan.Plan;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Runs the passes in order. */
@@ -21,11 +21,17 @@ public final class Optimizer {
      * @param sentries what watches the scans for them
      */
     public static Program optimize(
-            Graph graph, List<Node> views, List<Node> sentries, int ranges, Hints hints, Function<Plan, ScanSize> scans, Set<Technique> techniques) {
+            Graph graph,
+            List<Node> views,
+            List<Node> sentries,
+            int ranges,
+            Hints hints,
+            Function<Plan, ScanSize> scans,
+            Set<Technique> techniques) {
         Estimates estimates = new Estimates(hints);
         EarlyAggregation early = new EarlyAggregation(graph, estimates);
         List<Node> ordered = Reordering.apply(graph, Bands.find(graph, views), scans);
-List<Node> reshaped = Graph.rewrite(ordered, (node, inputs) -> switch (node.op()) {
+        List<Node> reshaped = Graph.rewrite(ordered, (node, inputs) -> switch (node.op()) {
             case Op.Join join
             when techniques.contains(Technique.SHARED_INDEXES) -> LateFilters.join(graph, estimates, join, inputs);
             case Op.TopK top ->

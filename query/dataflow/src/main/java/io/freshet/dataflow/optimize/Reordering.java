@@ -1,18 +1,19 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.function.Function;
 import io.freshet.dataflow.graph.Graph;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import io.freshet.dataflow.graph.JoinKey;
-import java.util.List;
-import java.util.Map;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import java.util.Optional;
 import io.freshet.plan.Plan;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
 /** Gives each {@link JoinTree} its {@link JoinOrder}, and moves a semi or anti join below one that would multiply its rows. */
 final class Reordering {
     private static final double LEAST_FAN_OUT = 2;
@@ -44,7 +45,9 @@ final class Reordering {
                 ? graph.project(inputs.getFirst(), project.outputs())
                 : graph.add(node.op(), inputs);
         if (node.op() instanceof Op.Join test && !test.kind().keepsRight() && isUnshared(node.input())) {
-            return JoinTree.of(inputs.getFirst()).flatMap(tree -> testedFirst(tree, test, inputs.getLast())).orElse(rebuilt);
+            return JoinTree.of(inputs.getFirst())
+                    .flatMap(tree -> testedFirst(tree, test, inputs.getLast()))
+                    .orElse(rebuilt);
         }
         return tops.contains(node) ? reordered(rebuilt) : rebuilt;
     }
@@ -60,7 +63,9 @@ final class Reordering {
     }
 
     private boolean isUnshared(Node node) {
-        return readers.getOrDefault(node, 0) == 1 && JoinTree.isInside(node) && (node.op() instanceof Op.Join || isUnshared(node.input()));
+        return readers.getOrDefault(node, 0) == 1
+                && JoinTree.isInside(node)
+                && (node.op() instanceof Op.Join || isUnshared(node.input()));
     }
 
     private Optional<Node> testedFirst(JoinTree tree, Op.Join test, Node right) {
@@ -69,14 +74,23 @@ final class Reordering {
             return Optional.empty();
         }
         int relation = ends.getFirst().relation();
-        return JoinOrder.of(tree, scans).filter(order -> order.fanOutOf(relation) >= LEAST_FAN_OUT).map(_ -> {
-            Node rows = tree.relations().get(relation);
-            Graph.Extended keyed = graph.extend(rows, ends.stream().map(JoinTree.End::value).toList());
-            List<JoinKey> keys = IntStream.range(0, ends.size())
-                    .mapToObj(i -> new JoinKey(keyed.places().get(i), test.keys().get(i).right(), test.keys().get(i).nullsMatch()))
-                    .toList();
-            tree.replace(relation, graph.project(graph.add(new Op.Join(test.kind(), keys), keyed.node(), right), rows.columns()));
-            return reordered(tree.build(graph, tree.written()));
-        });
+        return JoinOrder.of(tree, scans)
+                .filter(order -> order.fanOutOf(relation) >= LEAST_FAN_OUT)
+                .map(_ -> {
+                    Node rows = tree.relations().get(relation);
+                    Graph.Extended keyed = graph.extend(
+                            rows, ends.stream().map(JoinTree.End::value).toList());
+                    List<JoinKey> keys = IntStream.range(0, ends.size())
+                            .mapToObj(i -> new JoinKey(
+                                    keyed.places().get(i),
+                                    test.keys().get(i).right(),
+                                    test.keys().get(i).nullsMatch()))
+                            .toList();
+                    tree.replace(
+                            relation,
+                            graph.project(
+                                    graph.add(new Op.Join(test.kind(), keys), keyed.node(), right), rows.columns()));
+                    return reordered(tree.build(graph, tree.written()));
+                });
     }
 }

@@ -1,17 +1,18 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.ArrayList;
-import io.freshet.expr.Comparison;
 import io.freshet.dataflow.graph.Condition;
-import io.freshet.plan.read.Conditions;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.plan.read.Conditions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.freshet.dataflow.graph.Node;
-import io.freshet.dataflow.graph.Op;
 import java.util.stream.Stream;
+
 /** Finds what a row of a scan must meet to matter to any operator. Only tests that can't fail count, since others may take any time. */
 public final class ScanConditions {
     /** With more, a row would be tested longer than it takes to send, and would seldom fail them all. */
@@ -23,7 +24,8 @@ public final class ScanConditions {
         for (Program.Step step : program.steps()) {
             step.node().inputs().stream()
                     .filter(input -> input.op() instanceof Op.Source)
-                    .forEach(scan -> readers.computeIfAbsent(scan, _ -> new ArrayList<>()).add(step.node()));
+                    .forEach(scan -> readers.computeIfAbsent(scan, _ -> new ArrayList<>())
+                            .add(step.node()));
         }
     }
 
@@ -40,7 +42,9 @@ public final class ScanConditions {
         }
         return alternatives.contains(Exprs.TRUE) || alternatives.size() > MOST_ALTERNATIVES
                 ? Exprs.TRUE
-                : Exprs.or(Stream.concat(alternatives.stream(), failures.stream()).distinct().toList());
+                : Exprs.or(Stream.concat(alternatives.stream(), failures.stream())
+                        .distinct()
+                        .toList());
     }
 
     private static Expr demandedBy(Op.Filter filter) {

@@ -15,9 +15,9 @@ import io.freshet.dataflow.state.RowIndex.KeyChange;
  */
 final class PagedIndex implements RowIndex, Tape.Part {
     /** About what it spends on a row beyond its bytes, at least. */
-static final int BYTES_A_ROW = 34;
+    static final int BYTES_A_ROW = 34;
 
-private static final int COUNT = 0;
+    private static final int COUNT = 0;
     private static final int NEXT = 8;
     private static final int PREVIOUS = 12;
     private static final int LENGTH = 16;

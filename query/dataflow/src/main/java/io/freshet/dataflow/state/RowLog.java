@@ -1,11 +1,12 @@
 package io.freshet.dataflow.state;
 
-import java.util.Arrays;
 import io.freshet.core.Hashing;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+
 /** Rows of an index that nothing has searched for yet, as they came. Adding one is only a copy, and they are sorted all at once. */
 final class RowLog {
     /** A record is the lengths of its key and its string above a byte for its count, and then the string: the key's hash and the row. */
@@ -20,9 +21,11 @@ final class RowLog {
     private static final long MOST_BYTES = 120 << 20;
 
     private static final int LONGEST_ROW = 1024;
-private static final int LENGTH_BITS = 12;
+    private static final int LENGTH_BITS = 12;
     private static final int ENTRIES_A_BUCKET = 8;
     private static final int TOUCHED_TOGETHER = 64;
+    private static final int SAMPLED_ROWS = 2048;
+    private static final int MOST_ROWS_A_SAMPLE = 64;
 
     private final HeapStore memory;
     private final Arena arena;
@@ -58,11 +61,15 @@ private static final int LENGTH_BITS = 12;
     }
 
     /** Adds a row unless it is of a rare kind or there is no room, and says whether it did. */
-    boolean add(int keyHash, byte[] row, int offset, int keyLength, int length, long count) { if (count != (byte) count || length > LONGEST_ROW || memory.bytes() > MOST_BYTES) {
+    boolean add(int keyHash, byte[] row, int offset, int keyLength, int length, long count) {
+        if (count != (byte) count || length > LONGEST_ROW || memory.bytes() > MOST_BYTES) {
             return false;
         }
         int record = arena.allocate(STRING + KeySearch.ROW_AT + length);
-        arena.putInt(record, 0, (keyLength << LENGTH_BITS | (KeySearch.ROW_AT + length)) << Byte.SIZE | ((int) count & 0xFF));
+        arena.putInt(
+                record,
+                0,
+                (keyLength << LENGTH_BITS | (KeySearch.ROW_AT + length)) << Byte.SIZE | ((int) count & 0xFF));
         arena.putBigEndianInt(record, STRING, keyHash);
         arena.putBytes(record, STRING + KeySearch.ROW_AT, row, offset, length);
         if (size == entries.length) {
@@ -84,24 +91,33 @@ private static final int LENGTH_BITS = 12;
             coming.accept(hashes, count);
             for (int i = from; i < from + count; i++) {
                 int record = recordAt(i);
-                taker.add(arena.page(record), Arena.offset(record) + STRING + KeySearch.ROW_AT, arena.getInt(record, 0) >>> (LENGTH_BITS + Byte.SIZE),
-                        lengthOf(record) - KeySearch.ROW_AT, (int) hashes[i - from], countOf(record));
+                taker.add(
+                        arena.page(record),
+                        Arena.offset(record) + STRING + KeySearch.ROW_AT,
+                        arena.getInt(record, 0) >>> (LENGTH_BITS + Byte.SIZE),
+                        lengthOf(record) - KeySearch.ROW_AT,
+                        (int) hashes[i - from],
+                        countOf(record));
             }
         }
     }
 
-    /** About what share of the rows are different. Equal rows have equal hashes, so it looks at all those of a few hashes. */
+    /** About what share of the rows are different. It looks at those of some keys, and gives 0 if it finds none. */
     double differentShare() {
-        int sampleBits = Integer.SIZE - Integer.numberOfLeadingZeros(size >> 12);
+        int mask = Integer.highestOneBit(Math.clamp(size / SAMPLED_ROWS, 1, MOST_ROWS_A_SAMPLE)) - 1;
         LongSet different = new LongOpenHashSet();
-        for (int i = 0; i < size; i++) {
-            int record = recordAt(i);
-            long hash = Hashing.hash(arena.page(record), Arena.offset(record) + STRING, lengthOf(record));
-            if (Long.numberOfLeadingZeros(hash) >= sampleBits) {
-                different.add(hash);
+        int sampled = 0;
+        for (int i = 0; i < size && different.size() < MOST_ROWS_A_SAMPLE * SAMPLED_ROWS; i++) {
+            if (((int) (entries[i] >> Integer.SIZE) & mask) == 0) {
+                different.add(hashOf(recordAt(i)));
+                sampled++;
             }
         }
-        return Math.min(1, (double) ((long) different.size() << sampleBits) / size);
+        return (double) different.size() / Math.max(1, sampled);
+    }
+
+    private long hashOf(int record) {
+        return Hashing.hash(arena.page(record), Arena.offset(record) + STRING, lengthOf(record));
     }
 
     /** Visits the strings in order, each once with the sum of its counts, unless that is 0. It comes between {@link #sortByHash} and {@link #clear}. */
@@ -123,7 +139,7 @@ private static final int LENGTH_BITS = 12;
     }
 
     /** Returns the number of different hashes. */
-int sortByHash() {
+    int sortByHash() {
         int[] ends = new int[size / ENTRIES_A_BUCKET + 2];
         int buckets = ends.length - 1;
         for (int i = 0; i < size; i++) {

@@ -91,8 +91,8 @@ final class SortedFileWriter {
     private void encode(byte[] page, int restAt, int shared, int rest, long count) {
         int form = count == 1 ? ONE : count == -1 ? MINUS_ONE : OTHER;
         if (end + rest + MOST_OVERHEAD > buffer.length) {
-buffer = ByteArrays.grow(buffer, end + rest + MOST_OVERHEAD);
-}
+            buffer = ByteArrays.grow(buffer, end + rest + MOST_OVERHEAD);
+        }
         putNumber(shared);
         putNumber((long) rest << COUNT_BITS | form);
         Bytes.append(page, restAt, buffer, end, rest);

@@ -177,7 +177,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     /** Sorts rows into a file of their own, at once. */
     void addAsFile(RowLog rows) {
-        SortedFileWriter writer = spiller.writerFor(kind, rows.sortByHash(), !isSpilled()).get();
+        SortedFileWriter writer =
+                spiller.writerFor(kind, rows.sortByHash(), !isSpilled()).get();
         rows.inOrder(writer::add);
         files.add(writer.finish(), List.of());
         shape++;

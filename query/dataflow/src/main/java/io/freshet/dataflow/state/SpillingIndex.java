@@ -19,7 +19,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private final Spiller spiller;
     private final PagedIndex hashed;
     private final SpillingBag bag;
-private final RowLog log;
+    private final RowLog log;
     private final ByteArrayList entry = new ByteArrayList();
 
     /** The entry of a search of the bag is the complement of its place here. Joins that feed each other nest theirs. */
@@ -30,8 +30,8 @@ private final RowLog log;
     private int openSearches;
     private boolean moving;
 
-/** False once it has shown that it is searched for each change. */
-private boolean gainsByLog = true;
+    /** False once it has shown that it is searched for each change. */
+    private boolean gainsByLog = true;
 
     SpillingIndex(HeapStore store, Spiller spiller) {
         this.memory = store.subtotal();
@@ -39,7 +39,7 @@ private boolean gainsByLog = true;
         this.hashed = new PagedIndex(memory);
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
         this.log = new RowLog(memory);
-this.found = new FoundRows(store);
+        this.found = new FoundRows(store);
         spiller.add(this);
     }
 
@@ -50,10 +50,10 @@ this.found = new FoundRows(store);
 
     @Override
     public void prefetch(long[] hashes, int count) {
-if (count == 0) {
-return;
-}
-replayLog();
+        if (count == 0) {
+            return;
+        }
+        replayLog();
         hashed.prefetch(hashes, count);
         if (moving && keepsFound) {
             LongArrayList unknown = found.unknownAmong(hashes, count);
@@ -66,11 +66,11 @@ replayLog();
     @Override
     public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
         if (isLogging()) {
-return;
-}
-// It comes before each batch of changes, when nobody holds an entry.
-endLog();
-if (moving) {
+            return;
+        }
+        // It comes before each batch of changes, when nobody holds an entry.
+        endLog();
+        if (moving) {
             move(ROWS_MOVED_PER_ROW * count);
             bag.prefetch(keyHashes, count, false);
         }
@@ -79,9 +79,10 @@ if (moving) {
 
     @Override
     public KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
-gainsByLog = false;
-replayLog();
- if (!moving || hashed.has(row, offset, keyLength, keyHash)) { return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
+        gainsByLog = false;
+        replayLog();
+        if (!moving || hashed.has(row, offset, keyLength, keyHash)) {
+            return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
         }
         openSearches = 0;
         KeyChange change = keyChange(row, offset, keyLength, rowLength, keyHash, diff);
@@ -93,7 +94,7 @@ replayLog();
     public void addBlindly(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
         if (!isLogging() || !log.add(keyHash, row, offset, keyLength, rowLength, diff)) {
             endLog();
-addNow(row, offset, keyLength, rowLength, keyHash, diff);
+            addNow(row, offset, keyLength, rowLength, keyHash, diff);
         }
     }
 
@@ -145,13 +146,13 @@ addNow(row, offset, keyLength, rowLength, keyHash, diff);
 
     @Override
     public boolean mayHave(int hash) {
-replayLog();
+        replayLog();
         return hashed.mayHave(hash) || (moving && bag.mayHave(hash));
     }
 
     @Override
     public boolean has(byte[] key, int offset, int length, int hash) {
-replayLog();
+        replayLog();
         return hashed.has(key, offset, length, hash)
                 || (moving
                         && (found.find(key, offset, length, hash) != StateStore.NONE
@@ -160,7 +161,7 @@ replayLog();
 
     @Override
     public int first(byte[] key, int offset, int length, int hash) {
-replayLog();
+        replayLog();
         int first = hashed.first(key, offset, length, hash);
         if (first == StateStore.NONE && keepsFound) {
             first = found.find(key, offset, length, hash);
@@ -237,7 +238,7 @@ replayLog();
     public boolean moveSome() {
         found.forget();
         boolean any = hashedBytes() > 0;
-endLog();
+        endLog();
         move(ROWS_MOVED_BETWEEN_PASSES);
         return any;
     }
@@ -262,7 +263,7 @@ endLog();
     @Override
     public void discard() {
         hashed.discard();
-log.clear();
+        log.clear();
         found.forget();
         bag.discard();
     }
@@ -270,7 +271,7 @@ log.clear();
     @Override
     public void transfer(Tape tape) {
         replayLog();
-moving = tape.flag(moving);
+        moving = tape.flag(moving);
         hashed.transfer(tape);
         bag.transfer(tape);
     }

@@ -1,15 +1,15 @@
 package io.freshet.expr.eval;
 
-import io.freshet.expr.Comparison;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Builtins;
 
 /** A compiled expression. It is immutable: compile once, then run it on any thread. */
@@ -62,7 +62,8 @@ public final class Evaluator {
      * PostgreSQL's planner, a strict operation on a literal NULL is NULL, even if its other operands would fail.
      */
     public static Expr fold(Expr expr) {
-        return Exprs.transform(expr, node -> isNulled(node) ? Exprs.nullOf(node.type()) : withoutNeedlessCast(foldNode(node)));
+        return Exprs.transform(
+                expr, node -> isNulled(node) ? Exprs.nullOf(node.type()) : withoutNeedlessCast(foldNode(node)));
     }
 
     /** A date is compared with a midnight as with its day. That can't fail, and an index or a replica can test it. */

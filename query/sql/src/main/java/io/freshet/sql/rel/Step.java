@@ -56,6 +56,21 @@ sealed interface Step {
         };
     }
 
+    default Step mapInputs(UnaryOperator<Rel> f) {
+        return switch (this) {
+            case Leaf _ -> this;
+            case Filter filter -> new Filter(f.apply(filter.input), filter.predicate);
+            case Project project -> new Project(f.apply(project.input), project.values);
+            case Join join -> new Join(join.kind, f.apply(join.left), f.apply(join.right), join.condition);
+            case Aggregate aggregate -> new Aggregate(f.apply(aggregate.input), aggregate.keys, aggregate.calls);
+            case Union union -> new Union(union.branches.stream().map(f).toList());
+            case TopK top -> new TopK(f.apply(top.input), top.partition, top.order, top.offset, top.limit, top.number);
+            case Window window -> new Window(f.apply(window.input), window.partition, window.order, window.calls);
+            case Expand expand -> new Expand(f.apply(expand.input), expand.arrays);
+            case Recursive r -> new Recursive(f.apply(r.base), f.apply(r.step), r.distinct, r.rounds);
+        };
+    }
+
     /** The expressions that this operator itself evaluates. */
     default List<Expr> expressions() {
         List<Expr> found = new ArrayList<>();

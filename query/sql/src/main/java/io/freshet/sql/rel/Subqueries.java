@@ -100,7 +100,8 @@ public final class Subqueries {
     public Rel filter(Rel input, Expr condition) {
         Map<Boolean, List<Expr>> nested = Exprs.conjuncts(Conditions.forFilter(condition, input)).stream()
                 .collect(Collectors.partitioningBy(this::occurIn));
-        Rel base = new RankLimits(ids).filter(input, nested.getOrDefault(false, List.of()));
+        List<Expr> plain = nested.getOrDefault(false, List.of());
+        Rel base = new RankLimits(ids).filter(DomainFilters.apply(input, plain), plain);
         Rel rel = base;
         for (Expr conjunct : nested.getOrDefault(true, List.of())) {
             Expr tested = conjunct instanceof Expr.Not(Expr operand) ? operand : conjunct;

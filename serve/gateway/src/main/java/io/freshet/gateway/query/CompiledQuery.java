@@ -1,6 +1,7 @@
 package io.freshet.gateway.query;
 
 import io.freshet.dataflow.OneShot;
+import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class CompiledQuery {
     /** A bigger plan takes too long to start on the loop, and more memory than its statement is counted for. */
     static final int MOST_KEPT_OPERATORS = 40;
+
+    /** Fewer rows are joined in any order in about the time that compiling takes. */
+    private static final long LEAST_ORDERED_ROWS = 10_000;
 
     final Bound.Select select;
     final List<Input> inputs = new ArrayList<>();
@@ -114,8 +118,12 @@ public final class CompiledQuery {
         return select;
     }
 
-    /** The operators that compute {@link #plan} in one execution. */
-    CompletableFuture<OneShot.Compiled> operators(Job job, Bindings bindings) {
+    /** The operators that compute {@link #plan} in one execution, for inputs of these sizes. */
+    CompletableFuture<OneShot.Compiled> operators(Job job, Bindings bindings, List<ScanSize> sizes) {
+        if (isWorthOrdering(sizes)) {
+            return job.offload(() ->
+                    new OneShot.Compiled(Constants.fix(plan, bindings), followed, leaf -> sizes.get(place(leaf))));
+        }
         OneShot.Compiled kept = operators;
         return kept != null
                 ? CompletableFuture.completedFuture(kept)
@@ -124,6 +132,10 @@ public final class CompiledQuery {
                     operators = isFixed && compiled.size() <= MOST_KEPT_OPERATORS ? compiled : null;
                     return compiled;
                 });
+    }
+
+    static boolean isWorthOrdering(List<ScanSize> sizes) {
+        return sizes.size() > 1 && sizes.stream().anyMatch(size -> size.given() > LEAST_ORDERED_ROWS);
     }
 
     static int place(Plan placeholder) {

@@ -54,7 +54,8 @@ final class Evaluation {
             Env env, Job job, CompiledQuery query, Bindings bindings, List<Answer> inputs, boolean keepsErrors) {
         Evaluation evaluation = new Evaluation(env, job, inputs, keepsErrors);
         return Futures.andFinally(
-                Futures.attempt(() -> query.operators(job, bindings))
+                Futures.attempt(() -> query.operators(
+                                job, bindings, inputs.stream().map(Answer::size).toList()))
                         .thenCompose(operators -> evaluation
                                 .onLoop(operators)
                                 .map(CompletableFuture::completedFuture)
@@ -95,7 +96,7 @@ final class Evaluation {
     private CompletableFuture<RowSource> offLoop(OneShot.Compiled compiled) {
         QueryMemory memory = new QueryMemory(env, job);
         Iterator<Plan> leaves = compiled.leaves().stream()
-                .sorted(Comparator.comparingLong(leaf -> inputOf(leaf).expectedRows()))
+                .sorted(Comparator.comparingLong(leaf -> inputOf(leaf).size().given()))
                 .iterator();
         return job.offload(() -> new OneShot(compiled, memory.spilling(), keepsErrors))
                 .thenCompose(operators -> Futures.repeat(() ->

@@ -7,6 +7,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -333,18 +334,22 @@ final class InputReader {
                 job.mayBeHeldUpBy(readView(view, values, at), () -> isStalled(view.view()))
                         .thenApply(read -> {
                             job.memory().add(read.ownBytes());
-                            return new Answer(new ComputedRows(read.rows()), read.moment(), InputSizes.of(read.rows()));
+                            return new Answer(
+                                    new ComputedRows(read.rows()),
+                                    read.moment(),
+                                    ScanSize.giving(InputSizes.of(read.rows()), view.filter()));
                         });
             case Input.Table table
             when at == null || fromPrimary.containsKey(table) -> {
                 List<RowBatch> rows = fromPrimary.getOrDefault(table, List.of());
-                yield CompletableFuture.completedFuture(new Answer(RowSource.of(rows), null, InputSizes.of(rows)));
+                yield CompletableFuture.completedFuture(
+                        new Answer(RowSource.of(rows), null, sizes.of(table).withGiven(InputSizes.of(rows))));
             }
             case Input.Table table -> {
                 ReplicaScan scan = readOf(table)
                         .at(Check.notNull(at, "a moment").moment().frontier().position(table.source()));
                 yield job.evaluate(() -> scan.narrowing(values))
-                        .thenApply(narrowing -> new Answer(scan.open(cluster, narrowing), null, sizes.rowsOf(table)));
+                        .thenApply(narrowing -> new Answer(scan.open(cluster, narrowing), null, sizes.of(table)));
             }
             case Input.Computed relation ->
                 job.evaluate(() -> values(relation.arguments()))

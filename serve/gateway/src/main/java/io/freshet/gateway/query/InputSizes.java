@@ -1,12 +1,14 @@
 package io.freshet.gateway.query;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.contents.LazyRows;
+import io.freshet.plan.UniqueKey;
 import io.freshet.plan.read.KeyLists;
 import io.freshet.plan.read.Wanted;
 import java.util.HashMap;
@@ -67,6 +69,11 @@ record InputSizes(Map<Long, Long> tableRows) {
 
     long rowsOf(Input.Table table) {
         return tableRows.getOrDefault(table.scan().table().id(), 0L);
+    }
+
+    ScanSize of(Input.Table table) {
+        return ScanSize.filtered(
+                rowsOf(table), table.scan().where(), UniqueKey.of(table.scan().table()));
     }
 
     boolean isLongScan(Input.Table table) {

@@ -119,7 +119,13 @@ final class JoinedInputs {
                         new Answer(
                                 start.whole(),
                                 answer.moment(),
-                                start.isAll() ? rows : Math.max(rows, answer.expectedRows())));
+                                answer.size()
+                                        .withGiven(
+                                                start.isAll()
+                                                        ? rows
+                                                        : Math.max(
+                                                                rows,
+                                                                answer.size().given()))));
                 if (start.isAll()) {
                     shortOnes.put(place, start.batches());
                 } else if (input instanceof Input.View && condition.equals(Exprs.TRUE)) {

@@ -1,6 +1,7 @@
 package io.freshet.gateway.query;
 
 import io.freshet.dataflow.OneShot;
+import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
 import io.freshet.expr.ExprText;
 import io.freshet.expr.Exprs;
@@ -19,10 +20,13 @@ import io.freshet.runtime.Timer;
 import io.freshet.source.Narrowing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Says how a gateway would run a one-off query: its operators, and the path to each input that would be taken now. */
@@ -44,7 +48,7 @@ public final class QueryExplainer {
     private final InputReader reader;
 
     /** How one input is read, and about how many rows that meets. */
-    private record Line(Optional<String> text, long rows) {}
+    private record Line(Optional<String> text, long rows, ScanSize size) {}
 
     private QueryExplainer(
             Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings, QueryRunner runner) {
@@ -83,11 +87,21 @@ public final class QueryExplainer {
                 Math.max(1, rows),
                 BYTES_OF_A_VALUE * query.select.columns().size())));
         if (query.projection == null) {
-            lines.addAll(PlanTree.draw(OneShot.explain(withScans(runner.fixedPlan())), _ -> ""));
+            lines.addAll(PlanTree.draw(OneShot.explain(withScans(runner.fixedPlan()), sizesOf(inputs)), _ -> ""));
         }
         List<Integer> order = reader.order();
         order.forEach(place -> inputs.get(place).text.ifPresent(text -> lines.add(text + lookups(place, order))));
         return lines;
+    }
+
+    private Function<Plan, ScanSize> sizesOf(List<Line> inputs) {
+        Map<Plan, ScanSize> sizes = new HashMap<>();
+        if (CompiledQuery.isWorthOrdering(inputs.stream().map(Line::size).toList())) {
+            query.plan
+                    .find(Plan.SystemScan.class)
+                    .forEach(leaf -> sizes.put(withScans(leaf), inputs.get(CompiledQuery.place(leaf)).size));
+        }
+        return scan -> sizes.getOrDefault(scan, ScanSize.UNKNOWN);
     }
 
     /** Puts the scans back in place of their placeholders, for their names. */
@@ -103,10 +117,11 @@ public final class QueryExplainer {
                 job.evaluate(() -> Constants.fixViewFilter(view.filter(), bindings))
                         .thenCompose(filter -> describe(view, filter));
             case Input.Table table -> job.offload(() -> describe(table, sizes));
-            case Input.Computed _ -> CompletableFuture.completedFuture(new Line(Optional.empty(), GUESSED_ROWS));
+            case Input.Computed _ ->
+                CompletableFuture.completedFuture(new Line(Optional.empty(), GUESSED_ROWS, ScanSize.UNKNOWN));
             case Input.Values values ->
                 CompletableFuture.completedFuture(
-                        new Line(Optional.empty(), values.rows().size()));
+                        new Line(Optional.empty(), values.rows().size(), ScanSize.UNKNOWN));
         };
     }
 
@@ -126,9 +141,11 @@ public final class QueryExplainer {
                             + (otherwise == null
                                     ? ""
                                     : " or, if those are slow to come, " + describe(otherwise, columns));
+            long rows = outlook == null ? GUESSED_ROWS : outlook.rows();
             return new Line(
                     Optional.of("Read " + input.view().name() + " " + how + where(filter, columns)),
-                    outlook == null ? GUESSED_ROWS : outlook.rows());
+                    rows,
+                    ScanSize.giving(rows, filter));
         });
     }
 
@@ -145,7 +162,8 @@ public final class QueryExplainer {
         long rows = sizes.guess(input);
         return new Line(
                 Optional.of("Read " + table.qualifiedName() + how + where(filter, table.columns())),
-                rows == 0 ? GUESSED_ROWS : rows);
+                rows == 0 ? GUESSED_ROWS : rows,
+                sizes.of(input));
     }
 
     /** Which values an input is read for instead, should those that are read before it prove few. */

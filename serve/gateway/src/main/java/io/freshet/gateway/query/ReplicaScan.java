@@ -45,7 +45,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
                     cluster,
                     table,
                     new int[0],
-                    new Narrowing(Exprs.FALSE, List.of(), false),
+                    new Narrowing(Exprs.FALSE, List.of(), false, false),
                     (stream, sink) -> stream.snapshot(summary.get().head(), sink),
                     rows -> rows,
                     "the head is gone");

@@ -62,6 +62,11 @@ class ReadPathsTest {
                 "ALTER TABLE owners ADD PRIMARY KEY (id)",
                 "CREATE TABLE visits AS SELECT DISTINCT day, code, at, id % 2 = 0 AS even FROM items",
                 "ALTER TABLE visits ADD PRIMARY KEY (code, day, even, at)",
+                "CREATE TABLE prices (amount numeric(8, 2), code char(5), n int, PRIMARY KEY (amount, code)) PARTITION BY RANGE (amount)",
+                "CREATE TABLE low_prices PARTITION OF prices FOR VALUES FROM (0) TO (800)",
+                "CREATE TABLE high_prices PARTITION OF prices FOR VALUES FROM (800) TO (5000)",
+                "CREATE TABLE rare_prices PARTITION OF prices DEFAULT",
+                "INSERT INTO prices SELECT i / 4.0, 'c' || i % 50, i FROM generate_series(1, 20000) i UNION SELECT 'NaN', '', 0",
                 "CREATE VIEW mine WITH (security_barrier) AS SELECT * FROM items WHERE n <> 4");
         try (TestCluster cluster = TestCluster.start(List.of(), "--set=storage.memory_bytes=" + memory);
                 Connection freshet = cluster.connect(1);
@@ -107,8 +112,34 @@ class ReadPathsTest {
                             "by its count",
                             "by its primary key at a replica",
                             "is among");
+            findsRowsByOtherKeys(source, name, freshet, postgres);
             run(freshet, "DROP SOURCE " + name + " CASCADE");
         }
+    }
+
+    private void findsRowsByOtherKeys(Following source, String name, Connection freshet, Connection postgres) {
+        run(freshet, "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
+        Stream.of(freshet, postgres)
+                .forEach(each ->
+                        run(each, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM items"));
+        source.write("UPDATE prices SET amount = 0 WHERE amount = 2.5", "DELETE FROM prices WHERE amount = 700");
+        for (String key : List.of(
+                "2.5, 'c10'",
+                "2.501, 'c10'",
+                "0, 'c10'",
+                "700, 'c0  '",
+                "5000, 'c0'",
+                "900.250, 'c1'",
+                "1e30, 'too long'",
+                "'NaN', ''")) {
+            String query = "SELECT * FROM @prices WHERE (amount, code) = (" + key + ")";
+            assertThat(run(freshet, query.replace("@", name + ".")))
+                    .as(query)
+                    .isEqualTo(run(postgres, query.replace("@", "")));
+            assertThat(run(freshet, "EXPLAIN " + query.replace("@", name + ".")).toString())
+                    .contains("by its primary key");
+        }
+        Stream.of(freshet, postgres).forEach(each -> run(each, "COMMIT"));
     }
 
     private void change(Following source, int round) {
