@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-sinks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-capture</artifactId>
       <version>${project.version}</version>
     </dependency>

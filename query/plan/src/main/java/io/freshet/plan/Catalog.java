@@ -58,6 +58,7 @@ public final class Catalog {
     final ViewNames views = new ViewNames(List.of());
     final Replacements replacements = new Replacements(views);
     final Map<Long, IndexDef> indexes = new LinkedHashMap<>();
+    final Map<Long, SinkDef> sinks = new LinkedHashMap<>();
     final Map<CatalogEntry.Key, Property> properties = new LinkedHashMap<>();
     final Map<Long, SchemaDef> madeSchemas = new LinkedHashMap<>();
     private final Map<String, Long> schemasByName = new HashMap<>();
@@ -100,6 +101,7 @@ public final class Catalog {
                 case CatalogEntry.Role(RoleDef role) -> allRoles.add(role);
                 case CatalogEntry.Schema(SchemaDef schema) -> add(schema);
                 case CatalogEntry.Inlined(InlinedDef definition) -> add(definition);
+                case CatalogEntry.Sink(SinkDef sink) -> sinks.put(sink.id(), sink);
                 case Property property -> set(property);
             }
         }
@@ -137,6 +139,7 @@ public final class Catalog {
 
         madeSchemas.values().forEach(schema -> all.add(new CatalogEntry.Schema(schema)));
         inlined().forEach(definition -> all.add(new CatalogEntry.Inlined(definition)));
+        sinks().forEach(sink -> all.add(new CatalogEntry.Sink(sink)));
         properties.values().stream()
                 .sorted(Comparator.comparing(property -> property.key().kind()))
                 .forEach(all::add);
@@ -370,6 +373,18 @@ public final class Catalog {
 
     public Replacements replacements() {
         return replacements;
+    }
+
+    public Collection<SinkDef> sinks() {
+        return Collections.unmodifiableCollection(sinks.values());
+    }
+
+    public Optional<SinkDef> sink(long id) {
+        return Optional.ofNullable(sinks.get(id));
+    }
+
+    public Optional<SinkDef> sink(String name) {
+        return sinks().stream().filter(sink -> sink.name().equals(name)).findFirst();
     }
 
     public List<IndexDef> indexes() {

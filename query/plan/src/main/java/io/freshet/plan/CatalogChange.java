@@ -95,6 +95,16 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(63)
     record DropInlined(long id) implements Step {}
 
+    @Tag(70)
+    record CreateSink(SinkDef sink) implements Step {}
+
+    /** Makes this the definition of the sink with its id. */
+    @Tag(71)
+    record AlterSink(SinkDef sink) implements Step {}
+
+    @Tag(72)
+    record DropSink(long id) implements Step {}
+
     /** Gives an object another name. That of a schema is in no schema. */
     @Tag(64)
     record Rename(long object, @Nullable String schema, String name) implements Step {}

@@ -23,6 +23,7 @@ final class CatalogEdit {
 
     private final FormerNames formerNames;
     private final Renaming renaming;
+    private final SinkRules sinks;
 
     /** The objects that clients have dropped or redefined. */
     private final Set<Long> changed = new HashSet<>();
@@ -34,6 +35,7 @@ final class CatalogEdit {
         this.next = next;
         this.formerNames = new FormerNames(next);
         this.renaming = new Renaming(next);
+        this.sinks = new SinkRules(next);
     }
 
     void make(List<CatalogChange> changes) {
@@ -63,6 +65,12 @@ final class CatalogEdit {
                 case CatalogChange.Replacing step -> replace(step);
                 case CatalogChange.CreateIndex(IndexDef index) -> create(index);
                 case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
+                case CatalogChange.CreateSink(SinkDef sink) -> sinks.create(sink);
+                case CatalogChange.AlterSink(SinkDef sink) -> {
+                    sinks.alter(sink);
+                    raiseVersion(sink.id());
+                }
+                case CatalogChange.DropSink(long id) -> next.sinks.remove(id);
                 case CatalogChange.CreateSchema(SchemaDef schema) -> {
                     next.requireNoSchema(schema.name());
                     next.add(schema);
@@ -84,6 +92,7 @@ final class CatalogEdit {
         renaming.settle();
         next.replacements.settle(next.version());
         next.indexes.values().removeIf(index -> !isIndexable(index));
+        sinks.requireViews(this::dependedOn);
         settleRoles();
         next.properties.values().removeIf(property -> !property.belongsIn(next));
         if (!changed.isEmpty()) {
@@ -315,6 +324,7 @@ final class CatalogEdit {
             }
             case CatalogChange.ReplaceView(ViewDef view) -> {
                 requireTables(view);
+                sinks.requireColumns(view);
                 next.replacements.request(view, next.version());
                 changed.add(view.relation());
             }
@@ -337,6 +347,7 @@ final class CatalogEdit {
     private void drop(ViewDef view) {
         refuseIfRead(view.id(), "materialized view " + view.name());
         next.replacements.dropped(view);
+        sinks.dropping(view);
         changed.add(view.relation());
         formerNames.leave(view.qualifiedName(), view.name().equals(view.storedName()));
         next.views.remove(view.relation());

@@ -17,7 +17,8 @@ public sealed interface CatalogEntry
                 CatalogEntry.Index,
                 CatalogEntry.Role,
                 CatalogEntry.Schema,
-                CatalogEntry.Inlined {
+                CatalogEntry.Inlined,
+                CatalogEntry.Sink {
     /** The entries of one kind have an order, which is kept. */
     enum Kind {
         @Tag(1)
@@ -65,7 +66,9 @@ public sealed interface CatalogEntry
         @Tag(22)
         SPARED,
         @Tag(40)
-        FROZEN
+        FROZEN,
+        @Tag(50)
+        SINK
     }
 
     /** What tells an entry from all others. An object that has several of one kind gives each a {@code part}. */
@@ -165,6 +168,14 @@ public sealed interface CatalogEntry
         @Override
         public Key key() {
             return new Key(Kind.SCHEMA, schema.id());
+        }
+    }
+
+    @Tag(50)
+    record Sink(SinkDef sink) implements CatalogEntry {
+        @Override
+        public Key key() {
+            return new Key(Kind.SINK, sink.id());
         }
     }
 

@@ -31,6 +31,7 @@ public record CatalogObject(
                                 each.name())))
                 .or(() -> Optional.ofNullable(catalog.indexes.get(id))
                         .map(index -> new CatalogObject(id, ObjectKind.INDEX, catalog.nameOf(index))))
+                .or(() -> catalog.sink(id).map(sink -> new CatalogObject(id, ObjectKind.SINK, null, sink.name())))
                 .or(() -> Optional.of(DATABASE).filter(database -> database.id == id))
                 .or(() -> catalog.schemas().stream()
                         .filter(name -> catalog.schemaNamed(name).equals(Optional.of(id)))

@@ -11,6 +11,7 @@ public enum ObjectKind {
     FUNCTION,
     SCHEMA,
     SOURCE,
+    SINK,
     ROLE,
     DATABASE;
 

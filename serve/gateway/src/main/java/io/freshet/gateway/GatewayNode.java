@@ -1,10 +1,14 @@
 package io.freshet.gateway;
 
 import io.freshet.connect.api.SourceAdmin;
+import io.freshet.connect.sinks.SinkEnv;
+import io.freshet.connect.sinks.SinkHost;
+import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.cluster.History;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.cluster.TransactionIds;
 import io.freshet.gateway.cluster.ViewRenewal;
@@ -51,7 +55,7 @@ public final class GatewayNode implements Node {
     private final List<Listener> listeners;
     private final CompletableFuture<?> warm;
 
-    private GatewayNode(NettyEnv env, Function<ClusterConfig, SourceAdmin> admins) {
+    private GatewayNode(NettyEnv env, Function<ClusterConfig, SourceAdmin> admins, Targets targets) {
         Metrics metrics = new Metrics(env.metrics());
         mirror = ForwardingMirror.start(env);
         controller = new ControllerClient(env, mirror::adopt);
@@ -64,8 +68,16 @@ public final class GatewayNode implements Node {
 
         TransactionIds ids = new TransactionIds(env, controller);
         NettyEnv watching = env.fork("monitor");
-        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins));
+        Monitor monitor =
+                new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins, targets));
         watching.execute(() -> ViewRenewal.start(watching, controller, () -> Statements.newId(watching.random())));
+        SinkHost.start(new SinkEnv(
+                env.fork("sinks"),
+                controller,
+                mirror,
+                targets,
+                History.of(env.config())::shown,
+                SinkEnv.USUAL_PIECE_BYTES));
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users = new Users(
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
@@ -75,7 +87,7 @@ public final class GatewayNode implements Node {
             List<SqlServer> servers = new ArrayList<>();
             for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
                 NettyEnv loop = env.fork(name + "-" + i);
-                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins);
+                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, targets);
                 SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
@@ -88,7 +100,7 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, targets);
             Feeds feeds = new Feeds(cluster);
             SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));
@@ -105,8 +117,8 @@ public final class GatewayNode implements Node {
     }
 
     /** Starts a gateway. Call it on the node's loop. */
-    public static Node start(Env env, Function<ClusterConfig, SourceAdmin> admins) {
-        return new GatewayNode((NettyEnv) env, admins);
+    public static Node start(Env env, Function<ClusterConfig, SourceAdmin> admins, Targets targets) {
+        return new GatewayNode((NettyEnv) env, admins, targets);
     }
 
     @Override

@@ -88,6 +88,7 @@ final class Leadership {
     private final Admissions admissions;
     private final Switchovers switchovers;
     private final ShardMoves moves;
+    private final SinkDesk sinks;
     private final Env env;
     private final Timer ticker;
     private long declaredVersion = -1;
@@ -137,9 +138,15 @@ final class Leadership {
 
         moves = new ShardMoves(env, stores);
         switchovers = new Switchovers(env, state, desk);
+        sinks = new SinkDesk(
+                state::catalog,
+                token -> tell(
+                        new Command.NewSeries(firstSeries()),
+                        series -> token.accept(((ControllerCalls.Series) series).number())));
         ticker = env.every(TICK, () -> {
             workers.tick(TICK);
             planner.tick(TICK);
+            sinks.tick(TICK);
             if (++ticksWaited > size() / SIZE_A_TICK) {
                 admissions.removeDrained(this::hasWork);
                 reconcile(TICK.multipliedBy(ticksWaited));
@@ -192,6 +199,9 @@ final class Leadership {
             case ControllerCalls.GetCatalogVersion _ ->
                 confirmed(() -> reply.accept(
                         new ControllerCalls.CatalogVersion(state.catalog().version())));
+            case ControllerCalls.RenewSinks renew ->
+                reply.accept(new ControllerCalls.SinkLeases(sinks.renew(reply.peer(), renew.held())));
+            case ControllerCalls.GetSinks _ -> reply.accept(new ControllerCalls.Sinks(sinks.statuses()));
             case ControllerCalls.GetLoad _ ->
                 reply.accept(new ControllerCalls.Load(groups().stream()
                         .flatMap(each -> each.members().stream().map(Group.Member::load))

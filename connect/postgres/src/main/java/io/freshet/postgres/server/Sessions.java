@@ -1,12 +1,9 @@
 package io.freshet.postgres.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.core.SqlState;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.SocketTimeoutException;
-import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -147,9 +144,9 @@ public final class Sessions implements AutoCloseable {
         properties.setProperty("allowEncodingChanges", "true");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketTimeout", Long.toString(Math.min(timeout.toSeconds(), 5)));
-        String url = "jdbc:postgresql://" + server + "/" + URLEncoder.encode(server.database(), UTF_8);
+
         try {
-            return Objects.requireNonNull(new Driver().connect(url, properties));
+            return Objects.requireNonNull(new Driver().connect(Urls.jdbcUrl(server), properties));
         } catch (SQLException e) {
             throw describe(e).contains(REFUSED_BY_POOLER) ? new Pooled() : e;
         }

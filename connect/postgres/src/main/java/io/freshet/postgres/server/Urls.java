@@ -2,19 +2,14 @@ package io.freshet.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.connect.api.SealedPasswords;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.URLDecoder;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
+import java.net.URLEncoder;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +17,6 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 
 /** Turns connection URLs into {@link PostgresSourceDef.Server}s, whose passwords only the cluster's secret opens. */
 public final class Urls {
@@ -37,9 +29,6 @@ public final class Urls {
 
     private static final int CONNECT_SECONDS = 2;
     private static final String DEFAULT_PORT = "5432";
-    private static final int NONCE_BYTES = 12;
-    private static final int TAG_BITS = 128;
-    private static final SecureRandom NONCES = new SecureRandom();
 
     private Urls() {}
 
@@ -65,7 +54,7 @@ public final class Urls {
         String port = parameters.getOrDefault("port", DEFAULT_PORT);
         String user = parameters.getOrDefault("user", "");
         String database = parameters.getOrDefault("dbname", user);
-        String password = seal(parameters.getOrDefault("password", ""), config);
+        String password = SealedPasswords.seal(parameters.getOrDefault("password", ""), config);
         PARTS.forEach(parameters::remove);
         if (parts.group("others") != null || !host.matches(HOST)) {
             throw invalid(option, "it must name one host, by TCP. Give each standby as a \"standby\" of its own");
@@ -80,7 +69,7 @@ public final class Urls {
                         .equals("verify-full")) {
             throw invalid(option, "sslrootcert=system needs sslmode=verify-full");
         }
-        parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> seal(plain, config));
+        parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> SealedPasswords.seal(plain, config));
         return new PostgresSourceDef.Server(host, Integer.parseInt(port), database, user, password, parameters);
     }
 
@@ -108,8 +97,12 @@ public final class Urls {
         }
     }
 
+    public static String jdbcUrl(PostgresSourceDef.Server server) {
+        return "jdbc:postgresql://" + server + "/" + URLEncoder.encode(server.database(), UTF_8);
+    }
+
     /** What the driver needs to log in. */
-    static Properties properties(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
+    public static Properties properties(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
         Properties properties = new Properties();
         for (UrlParameter parameter : UrlParameter.values()) {
             String value = server.parameters().get(parameter.key());
@@ -130,23 +123,23 @@ public final class Urls {
 
     /** The source for another cluster, which has a secret of its own. */
     public static PostgresSourceDef resealed(PostgresSourceDef source, ClusterConfig from, ClusterConfig to) {
-        List<PostgresSourceDef.Server> servers = new ArrayList<>();
-        for (PostgresSourceDef.Server server : source.servers()) {
-            try {
-                String password = seal(passwordOf(server, from), to);
-                Map<String, String> parameters = new TreeMap<>(server.parameters());
-                String ofKey = parameters.get(UrlParameter.SSLPASSWORD.key());
-                if (ofKey != null) {
-                    parameters.put(UrlParameter.SSLPASSWORD.key(), seal(unseal(ofKey, from), to));
-                }
-                servers.add(new PostgresSourceDef.Server(
-                        server.host(), server.port(), server.database(), server.user(), password, parameters));
-            } catch (SQLException e) {
-                // It did not work before either, and the source will say so.
-                servers.add(server);
-            }
-        }
-        return source.on(servers);
+        return source.on(source.servers().stream()
+                .map(server -> resealed(server, from, to))
+                .toList());
+    }
+
+    public static PostgresSourceDef.Server resealed(
+            PostgresSourceDef.Server server, ClusterConfig from, ClusterConfig to) {
+        Map<String, String> parameters = new TreeMap<>(server.parameters());
+        parameters.computeIfPresent(
+                UrlParameter.SSLPASSWORD.key(), (_, ofKey) -> SealedPasswords.reseal(ofKey, from, to));
+        return new PostgresSourceDef.Server(
+                server.host(),
+                server.port(),
+                server.database(),
+                server.user(),
+                SealedPasswords.reseal(server.sealedPassword(), from, to),
+                parameters);
     }
 
     static String passwordOf(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
@@ -154,37 +147,10 @@ public final class Urls {
     }
 
     private static String unseal(String text, ClusterConfig config) throws SQLException {
-        byte[] sealed = Base64.getDecoder().decode(text);
-        try {
-            Cipher cipher = cipher(Cipher.DECRYPT_MODE, Arrays.copyOf(sealed, NONCE_BYTES), config);
-            return new String(cipher.doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES), UTF_8);
-        } catch (GeneralSecurityException e) {
-            throw new SQLException(
-                    "its password was stored under another cluster secret: give it again with ALTER SOURCE ... SET", e);
-        }
-    }
-
-    private static String seal(String password, ClusterConfig config) {
-        byte[] nonce = new byte[NONCE_BYTES];
-        NONCES.nextBytes(nonce);
-        try {
-            byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce, config).doFinal(password.getBytes(UTF_8));
-            return Base64.getEncoder()
-                    .encodeToString(ByteBuffer.allocate(NONCE_BYTES + sealed.length)
-                            .put(nonce)
-                            .put(sealed)
-                            .array());
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JVM has AES-GCM", e);
-        }
-    }
-
-    private static Cipher cipher(int mode, byte[] nonce, ClusterConfig config) throws GeneralSecurityException {
-        byte[] key =
-                MessageDigest.getInstance("SHA-256").digest(("source passwords:" + config.secret()).getBytes(UTF_8));
-        Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-        cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BITS, nonce));
-        return cipher;
+        return SealedPasswords.open(text, config)
+                .orElseThrow(
+                        () -> new SQLException(
+                                "its password was stored under another cluster secret: give it again with ALTER SOURCE ... SET, or make the sink again"));
     }
 
     private static String decode(String option, String encoded) {

@@ -9,6 +9,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
     /** A statement that names things in the catalog. */
     sealed interface Unbound extends Statement
             permits SourceStatement,
+                    SinkStatement,
                     Access,
                     Source,
                     Insert,

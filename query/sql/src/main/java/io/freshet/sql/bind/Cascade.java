@@ -9,6 +9,7 @@ import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Premise;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SinkDef;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,6 +86,11 @@ final class Cascade {
                 }
             });
         }
+        for (SinkDef sink : catalog.sinks()) {
+            if (ids.contains(sink.relation())) {
+                reach(sink.id());
+            }
+        }
     }
 
     boolean drops(CatalogObject object) {
@@ -115,6 +121,7 @@ final class Cascade {
                 .toList()) {
             switch (object.kind()) {
                 case VIEW, FUNCTION -> changes.add(new CatalogChange.DropInlined(object.id()));
+                case SINK -> changes.add(new CatalogChange.DropSink(object.id()));
                 case INDEX -> changes.add(new CatalogChange.DropIndex(object.id()));
                 case TABLE ->
                     changes.add(new CatalogChange.DropTable(

@@ -105,6 +105,7 @@ final class Names {
         return switch (target.kind()) {
             case TABLE, MATERIALIZED_VIEW, VIEW, INDEX -> relation(target.name());
             case SCHEMA, SOURCE -> findSchema(name);
+            case SINK -> catalog.sink(name).flatMap(sink -> catalog.object(sink.id()));
             case DATABASE ->
                 Optional.of(CatalogObject.DATABASE)
                         .filter(database -> database.name().equals(name));
@@ -216,7 +217,7 @@ final class Names {
     private static SqlException missing(ObjectKind kind, String name) {
         SqlState state = switch (kind) {
             case TABLE, MATERIALIZED_VIEW, VIEW -> SqlState.UNDEFINED_TABLE;
-            case INDEX, ROLE, SOURCE -> SqlState.UNDEFINED_OBJECT;
+            case INDEX, ROLE, SOURCE, SINK -> SqlState.UNDEFINED_OBJECT;
             case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
             case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
             case DATABASE -> SqlState.INVALID_CATALOG_NAME;

@@ -95,7 +95,7 @@ final class ObjectBinder {
     }
 
     private void drop(CatalogObject object, boolean withMembers, Cascade cascade) {
-        if (object.schema() == null) {
+        if (object.schema() == null && object.kind() != ObjectKind.SINK) {
             requireMade(object);
             for (CatalogObject member : withMembers ? catalog.objectsIn(object.name()) : List.<CatalogObject>of()) {
                 // It is dropped for where it is.

@@ -24,6 +24,7 @@ import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.ObjectStatement;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.ast.TypeName;
@@ -93,6 +94,7 @@ public final class StatementBinder {
             case Statement.CreateSchema create -> new ObjectBinder(context).createSchema(create);
             case ObjectStatement general -> new ObjectBinder(context).bind(general);
             case SourceStatement source -> new SourceBinder(context).bind(source);
+            case SinkStatement sink -> new SinkBinder(context).bind(sink);
             case Access access -> new AccessBinder(context).bind(access);
             case Statement.CopyIn copy -> {
                 TableDef table = new Relations(context).table(copy.table());

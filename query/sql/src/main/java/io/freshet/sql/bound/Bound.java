@@ -8,11 +8,13 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
+import io.freshet.plan.SinkDef;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.CopyOption;
+import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.ast.SourceStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +135,16 @@ public sealed interface Bound {
      */
     record ManageSource(SourceStatement statement, long id, List<CatalogChange> changes, List<String> notices)
             implements Bound {}
+
+    /** A statement that has to ask a sink's target before it changes the catalog. */
+    sealed interface ManageSink extends Bound {
+        List<CatalogChange> premises();
+    }
+
+    record CreateSink(long id, String name, ViewDef view, SinkStatement.Create statement, List<CatalogChange> premises)
+            implements ManageSink {}
+
+    record StartSink(SinkDef sink, ViewDef view, List<CatalogChange> premises) implements ManageSink {}
 
     /** The data's fields go to these columns of the table, and the others take their defaults. */
     record CopyIn(TableDef table, List<Integer> columns, List<CopyOption> options) implements Bound {}

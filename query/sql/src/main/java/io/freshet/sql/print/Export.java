@@ -13,6 +13,7 @@ import io.freshet.plan.ObjectKind;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.SinkDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
@@ -58,6 +59,7 @@ public final class Export {
             catalog.inlined(id).ifPresent(export::write);
         }
         catalog.roles().all().forEach(export::writeGrants);
+        catalog.sinks().forEach(export::write);
         catalog.properties(Property.class).filter(Property::isDeclared).forEach(export::write);
         return export.statements;
     }
@@ -107,6 +109,27 @@ public final class Export {
                 .forEach(server -> options.add((options.isEmpty() ? "primary " : "standby ") + literal(url(server))));
         options.add("publication " + literal(source.publication()));
         add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM POSTGRES " + list(options));
+    }
+
+    private void write(SinkDef sink) {
+        List<String> options = new ArrayList<>();
+        String kind = switch (sink.destination()) {
+            case SinkDef.Table table -> {
+                options.add("url " + literal(url(table.server())));
+                options.add("table " + literal(table.quoted()));
+                yield "POSTGRES";
+            }
+            case SinkDef.Topic topic -> {
+                options.add("brokers " + literal(topic.brokers()));
+                options.add("topic " + literal(topic.name()));
+                new TreeMap<>(topic.options()).forEach((name, value) -> options.add(name + " " + literal(value)));
+                yield "KAFKA";
+            }
+        };
+        options.add("key " + list(Lists.map(sink.key(), Identifiers::quote)));
+        add("CREATE SINK " + Identifiers.quote(sink.name()) + " FROM "
+                + catalog.object(sink.relation()).orElseThrow().quoted() + " INTO " + kind + " " + list(options)
+                + (sink.isStopped() ? " STOPPED" : ""));
     }
 
     private void write(TableDef table) {

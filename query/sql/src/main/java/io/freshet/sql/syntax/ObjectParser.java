@@ -55,7 +55,7 @@ final class ObjectParser {
     private Target target(ObjectKind kind) {
         return switch (kind) {
             case ROLE -> new Target(kind, new Name(null, in.role()), null);
-            case SCHEMA, SOURCE, DATABASE -> new Target(kind, new Name(null, in.name()), null);
+            case SCHEMA, SOURCE, SINK, DATABASE -> new Target(kind, new Name(null, in.name()), null);
             case TABLE, MATERIALIZED_VIEW, VIEW, INDEX -> new Target(kind, in.qualifiedName(), null);
             case FUNCTION ->
                 new Target(
@@ -87,7 +87,7 @@ final class ObjectParser {
 
     private @Nullable ObjectStatement alter() {
         ObjectKind kind = kind();
-        if (kind == null || kind == ObjectKind.SOURCE) {
+        if (kind == null || kind == ObjectKind.SOURCE || kind == ObjectKind.SINK) {
             return null;
         }
         boolean ifExists = in.accept("if", "exists");

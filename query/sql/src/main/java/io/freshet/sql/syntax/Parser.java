@@ -123,6 +123,10 @@ public final class Parser {
         if (general != null) {
             return general;
         }
+        SinkParser sinks = new SinkParser(in);
+        if (sinks.seesStatement()) {
+            return sinks.statement();
+        }
         if (sources.seesStatement()) {
             return sources.statement();
         }

@@ -26,6 +26,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
+import io.freshet.sinks.RealTargets;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
@@ -223,6 +224,9 @@ public final class NewHistory {
         catalog.views()
                 .forEach(view ->
                         catalog.indexesOf(view).forEach(index -> changes.add(new CatalogChange.CreateIndex(index))));
+        catalog.sinks()
+                .forEach(sink ->
+                        changes.add(new CatalogChange.CreateSink(RealTargets.restored(sink, original, config))));
         catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
         catalog.properties(Property.class)
                 .filter(Property::isDeclared)

@@ -35,6 +35,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
         // with FRESHET_JAVA_OPTS=-Dfreshet.log=debug. There is no gain to measure, and no journal entry.
         Level level = Level.toLevel(System.getProperty(LEVEL_PROPERTY), Level.OFF);
         context.getLogger("io.freshet").setLevel(level);
+        // Kafka's clients warn at each attempt to reach a broker. The sink says once what it waits for.
+        context.getLogger("org.apache.kafka").setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.OFF : Level.WARN);
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
         context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(console);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;

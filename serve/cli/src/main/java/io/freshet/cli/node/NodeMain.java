@@ -11,6 +11,7 @@ import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.NodeProcess;
+import io.freshet.sinks.RealTargets;
 import io.freshet.source.ReplicaNode;
 import io.freshet.source.SourceVoterNode;
 import io.freshet.store.StoreNode;
@@ -67,7 +68,7 @@ public final class NodeMain {
             case WORKER -> WorkerNode.start(env);
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
-            case GATEWAY -> GatewayNode.start(env, PostgresSources::new);
+            case GATEWAY -> GatewayNode.start(env, PostgresSources::new, new RealTargets(env));
             case CAPTURE -> CaptureNode.start(env, new PostgresConnector(env));
             case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };

@@ -2,6 +2,8 @@ package io.freshet.gateway.cluster;
 
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.capture.log.CaptureClient;
+import io.freshet.connect.sinks.SinkAdmin;
+import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
@@ -64,6 +66,7 @@ public final class Cluster {
     private final Throttle throttle;
     private final TransactionIds transactionIds;
     private final Function<ClusterConfig, SourceAdmin> admins;
+    private final SinkAdmin sinkAdmin;
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
@@ -85,7 +88,9 @@ public final class Cluster {
             Meters meters,
             Throttle throttle,
             TransactionIds transactionIds,
-            Function<ClusterConfig, SourceAdmin> admins) {
+            Function<ClusterConfig, SourceAdmin> admins,
+            Targets targets) {
+        this.sinkAdmin = new SinkAdmin(env, targets);
         this.admins = admins;
         this.transactionIds = transactionIds;
         this.env = env;
@@ -114,6 +119,11 @@ public final class Cluster {
     /** Its methods block, so they are for other threads. */
     public SourceAdmin sourceAdmin() {
         return admins.apply(env.config());
+    }
+
+    /** Its methods block too. */
+    public SinkAdmin sinkAdmin() {
+        return sinkAdmin;
     }
 
     public FailingRows failingRows() {

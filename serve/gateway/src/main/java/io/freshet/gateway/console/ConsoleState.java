@@ -6,6 +6,7 @@ import io.freshet.gateway.monitor.LeaseState;
 import io.freshet.gateway.monitor.NodeState;
 import io.freshet.gateway.monitor.Overview;
 import io.freshet.gateway.monitor.SourceState;
+import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.roll.Vitals;
@@ -20,6 +21,7 @@ public record ConsoleState(
         boolean controllerReachable,
         List<Freshness> history,
         List<SourceState> sources,
+        List<SinkState> sinks,
         List<View> views,
         List<Node> nodes,
         List<LeaseState> leases,
@@ -98,6 +100,7 @@ public record ConsoleState(
                 overview.controllerReachable(),
                 overview.history().after(after),
                 overview.sources(),
+                overview.sinks(),
                 overview.views().stream().map(View::of).toList(),
                 overview.nodes().stream().map(Node::of).toList(),
                 overview.leases(),

@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
-import io.freshet.gateway.rows.JsonRows;
 import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.subscribe.UpdateFormat;
 import io.freshet.mirror.Update;
+import io.freshet.plan.JsonRows;
 import org.jspecify.annotations.Nullable;
 
 /** A view's updates as server-sent events, one for each frontier. */

@@ -1,6 +1,7 @@
 package io.freshet.gateway.monitor;
 
 import io.freshet.controller.load.HotKey;
+import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -33,6 +34,7 @@ public final class Metrics {
                 overview.controllerReachable());
         overview.sources().forEach(source -> describe(source, scrape));
         overview.views().forEach(view -> describe(view, scrape));
+        overview.sinks().forEach(sink -> describe(sink, scrape));
         overview.leases().forEach(lease -> describe(lease, scrape));
         Set<List<String>> columns = new HashSet<>();
         overview.hotKeys().stream()
@@ -62,6 +64,13 @@ public final class Metrics {
         scrape.flag("view.failing", "Whether a view's query fails on a row", tags, state.failing());
         scrape.gauge("view.cores", "A view's share of its group's CPU", tags, state.cpuCores());
         scrape.gauge("view.state.bytes", "A view's share of its group's state", tags, state.stateBytes());
+    }
+
+    private static void describe(SinkState sink, Scrape scrape) {
+        Tags tags = Tags.of("sink", sink.name());
+        scrape.seconds("sink.lag", "The age of the frontier that a sink's target shows", tags, sink.lagMs());
+        scrape.flag("sink.stalled", "Whether a sink is loading, held up or stopped", tags, sink.waitingFor() != null);
+        scrape.flag("sink.stopped", "Whether a sink waits to be started", tags, sink.stopped());
     }
 
     private static void describe(LeaseState lease, Scrape scrape) {

@@ -5,6 +5,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
@@ -98,16 +99,17 @@ public final class Monitor {
         CompletableFuture<Sample> promised = next;
         next = new CompletableFuture<>();
         Futures.forward(
-                ViewState.fetch(cluster, new Job(env), catalog.views()).thenApply(views -> {
-                    Sample sample = assemble(begun, catalog, views);
-                    latest = sample;
-                    diary.note(sample);
-                    return sample;
-                }),
+                ViewState.fetch(cluster, new Job(env), catalog.views())
+                        .thenCombine(SinkState.fetch(cluster, new Job(env), catalog), (views, sinks) -> {
+                            Sample sample = assemble(begun, catalog, views, sinks);
+                            latest = sample;
+                            diary.note(sample);
+                            return sample;
+                        }),
                 promised);
     }
 
-    private Sample assemble(long begunNanos, Catalog catalog, List<ViewState> views) {
+    private Sample assemble(long begunNanos, Catalog catalog, List<ViewState> views, List<SinkState> sinks) {
         long now = env.nanoTime();
         List<RunLoad> runs = load;
         Map<String, Heard> heard = roll.heard();
@@ -126,6 +128,7 @@ public final class Monitor {
                 cluster.controller().isConnected(),
                 views,
                 sources,
+                sinks,
                 nodes,
                 LeaseState.of(runs, views, catalog),
                 LeaseState.hotKeys(runs),

@@ -2,6 +2,7 @@ package io.freshet.gateway.monitor;
 
 import io.freshet.controller.load.HotKey;
 import io.freshet.gateway.auth.User;
+import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.plan.Catalog;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ public record Overview(
         boolean controllerReachable,
         List<ViewState> views,
         List<SourceState> sources,
+        List<SinkState> sinks,
         List<NodeState> nodes,
         List<LeaseState> leases,
         List<HotKey> hotKeys,
@@ -48,6 +50,7 @@ public record Overview(
                         .filter(source -> sources.contains(source.name()))
                         .map(source -> source.seenBy(user, catalog))
                         .toList(),
+                SinkState.seenBy(sample.sinks(), user, catalog),
                 seesAll ? sample.nodes() : List.of(),
                 seesAll ? sample.leases() : List.of(),
                 seesAll ? sample.hotKeys() : List.of(),

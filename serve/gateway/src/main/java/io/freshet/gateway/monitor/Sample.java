@@ -1,6 +1,7 @@
 package io.freshet.gateway.monitor;
 
 import io.freshet.controller.load.HotKey;
+import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
 import java.util.List;
 
@@ -11,12 +12,22 @@ record Sample(
         boolean controllerReachable,
         List<ViewState> views,
         List<SourceState> sources,
+        List<SinkState> sinks,
         List<NodeState> nodes,
         List<LeaseState> leases,
         List<HotKey> hotKeys,
         List<LagHistory.Second> history) {
     Sample withViews(List<ViewState> later) {
         return new Sample(
-                begunNanos, catalogVersion, controllerReachable, later, sources, nodes, leases, hotKeys, history);
+                begunNanos,
+                catalogVersion,
+                controllerReachable,
+                later,
+                sources,
+                sinks,
+                nodes,
+                leases,
+                hotKeys,
+                history);
     }
 }

@@ -167,6 +167,7 @@ final class StatementRunner {
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
                         .thenApply(checked -> writes.define(checked));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
+            case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
             case Bound.Refresh(ViewDef view) -> reads.refresh(job, view);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);

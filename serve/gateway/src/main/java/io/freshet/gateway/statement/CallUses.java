@@ -219,6 +219,7 @@ public final class CallUses {
                     Bound.Define _,
                     Bound.Refresh _,
                     Bound.ManageSource _,
+                    Bound.ManageSink _,
                     Bound.CopyIn _ -> List.of();
         };
     }

@@ -37,7 +37,7 @@ record Needs(Lookups lookups) {
             case Bound.CopyOut copy -> of(copy.rows());
             case Bound.DeclareCursor cursor -> of(cursor.rows());
             // Binding has checked these.
-            case Bound.Define _, Bound.ManageSource _ -> Stream.empty();
+            case Bound.Define _, Bound.ManageSource _, Bound.ManageSink _ -> Stream.empty();
         };
     }
 

@@ -115,6 +115,7 @@ public record Planned(
                     Bound.Modify _,
                     Bound.Define _,
                     Bound.ManageSource _,
+                    Bound.ManageSink _,
                     Bound.CopyIn _ -> null;
         };
     }

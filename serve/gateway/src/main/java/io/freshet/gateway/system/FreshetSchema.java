@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** {@code freshet.views}, {@code freshet.definitions}, {@code freshet.sources} and {@code freshet.changes}. */
+/** {@code freshet.views}, {@code freshet.definitions}, {@code freshet.sources}, {@code freshet.sinks} and {@code freshet.changes}. */
 final class FreshetSchema {
     private FreshetSchema() {}
 
@@ -52,6 +52,7 @@ final class FreshetSchema {
                         .column("statement", TEXT, Map.Entry::getValue)
                         .build(),
                 SourceRow.RELATION,
+                SinkState.RELATION,
                 ChangeLog.RELATION);
     }
 

@@ -6,6 +6,7 @@ import { showDetail } from "./detail.js";
 import { showExhibit } from "./exhibit.js";
 import { PROMISED_MS } from "./format.js";
 import { showMachinery } from "./machinery.js";
+import { showSinks } from "./sinks.js";
 import { showSources } from "./sources.js";
 import { showLostContact, showSummary } from "./summary.js";
 import { showViews } from "./views.js";
@@ -54,5 +55,6 @@ poll(1000, async () => {
   showSources(state);
   showViews(state);
   showDetail(state);
+  showSinks(state);
   showMachinery(state);
 });

@@ -12,6 +12,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.postgres.PostgresSources;
 import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
+import io.freshet.sinks.RealTargets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,7 +56,8 @@ final class SqlGateways {
                 Meters.in(env.metrics()),
                 throttle,
                 new TransactionIds(env, gateway.controller()),
-                PostgresSources::new);
+                PostgresSources::new,
+                new RealTargets(env));
         servers.put(
                 env.self().name(),
                 new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));

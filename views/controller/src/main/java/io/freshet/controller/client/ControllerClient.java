@@ -9,6 +9,7 @@ import io.freshet.controller.load.ViewLoad;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.controller.protocol.ControllerCalls.Request;
+import io.freshet.controller.protocol.SinkStatus;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerClient {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SINKS_TIMEOUT = Duration.ofSeconds(1);
 
     private final Env env;
     private final CatalogCache cache;
@@ -240,6 +242,22 @@ public final class ControllerClient {
             ControllerCalls.LateMoment late = (ControllerCalls.LateMoment) reply;
             cache.whenAt(late.catalogVersion(), _ -> result.complete(late));
         });
+    }
+
+    /** Keeps this gateway's leases on sinks, and gives the token of each that it should run. It fails with 57P03 if cut off. */
+    public CompletableFuture<Map<Long, Long>> renewSinks(List<SinkStatus> held) {
+        return call(
+                new ControllerCalls.RenewSinks(held),
+                SINKS_TIMEOUT,
+                (reply, result) -> result.complete(((ControllerCalls.SinkLeases) reply).tokens()));
+    }
+
+    /** What the sinks' holders last said. It fails with 57P03 if cut off. */
+    public CompletableFuture<List<SinkStatus>> sinks() {
+        return call(
+                new ControllerCalls.GetSinks(),
+                SINKS_TIMEOUT,
+                (reply, result) -> result.complete(((ControllerCalls.Sinks) reply).statuses()));
     }
 
     /** How long ago the moment was taken. */

@@ -10,6 +10,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's questions to the controller's leader. Each is safe to ask twice. */
@@ -56,7 +57,23 @@ public final class ControllerCalls {
     @Tag(12)
     public record FindLateMoment(List<String> sources, long tickMicros) implements Request {}
 
+    /** Tells of the sinks that a gateway runs, and asks for its {@link SinkLeases}. */
+    @Tag(30)
+    public record RenewSinks(List<SinkStatus> held) implements Request {}
+
+    /** Asks for the {@link Sinks}. */
+    @Tag(31)
+    public record GetSinks() implements Request {}
+
     public sealed interface Reply {}
+
+    /** The sinks that a gateway is to run, each with its token. */
+    @Tag(30)
+    public record SinkLeases(Map<Long, Long> tokens) implements Reply {}
+
+    /** Every sink that has a holder. */
+    @Tag(31)
+    public record Sinks(List<SinkStatus> statuses) implements Reply {}
 
     /**
      * The furthest moment of some sources. Views over other sources may have passed it.

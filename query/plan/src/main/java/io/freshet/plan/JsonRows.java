@@ -1,10 +1,9 @@
-package io.freshet.gateway.rows;
+package io.freshet.plan;
 
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.JsonText;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.ColumnDef;
 import java.util.List;
 
 /** Writes rows as JSON objects. It keeps no state between rows. */

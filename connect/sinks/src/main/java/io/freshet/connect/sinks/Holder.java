@@ -1,0 +1,39 @@
+package io.freshet.connect.sinks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.plan.SinkDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.util.Comparator;
+import java.util.UUID;
+
+/**
+ * Who writes a target.
+ *
+ * @param cluster tells this cluster from any other, even one that was restored from its backup
+ * @param epoch the sink's
+ * @param token the lease's
+ */
+public record Holder(long cluster, long sink, long epoch, long token) {
+    private static final Comparator<Holder> RANK =
+            Comparator.comparingLong(Holder::epoch).thenComparingLong(Holder::token);
+
+    static Holder of(ClusterConfig config, SinkDef sink, long token) {
+        return new Holder(clusterOf(config), sink.id(), sink.epoch(), token);
+    }
+
+    static long clusterOf(ClusterConfig config) {
+        return UUID.nameUUIDFromBytes(("sinks of " + config.secret()).getBytes(UTF_8))
+                .getLeastSignificantBits();
+    }
+
+    /** Whether a target that this one has claimed must refuse the other. */
+    public boolean outranks(Holder other) {
+        return RANK.compare(this, other) > 0;
+    }
+
+    /** Whether the other's frontiers mean the same to this one. */
+    public boolean continues(Holder other) {
+        return cluster == other.cluster && sink == other.sink;
+    }
+}

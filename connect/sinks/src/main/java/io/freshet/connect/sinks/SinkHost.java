@@ -1,0 +1,67 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.plan.Catalog;
+import io.freshet.plan.SinkDef;
+import io.freshet.storage.Storage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Runs the sinks that the controller leases to this gateway. While that is out of reach they run on, until a successor fences them. */
+public final class SinkHost {
+    private static final Duration RENEWAL_PERIOD = Duration.ofMillis(100);
+    /** Of a gateway's memory for maps, the sinks' pending changes and counts of keys get this share. */
+    private static final int MEMORY_SHARE = 4;
+
+    private final SinkEnv env;
+    private final Storage storage;
+    private final Map<Long, SinkJob> jobs = new LinkedHashMap<>();
+    private Map<Long, Long> tokens = Map.of();
+    private boolean isRenewing;
+
+    private SinkHost(SinkEnv env) {
+        this.env = env;
+        this.storage = new Storage(env.loop(), () -> env.loop().mapMemoryBytes() / MEMORY_SHARE);
+    }
+
+    /** Any thread may call it. */
+    public static void start(SinkEnv env) {
+        env.loop().execute(() -> env.loop().every(RENEWAL_PERIOD, new SinkHost(env)::tick));
+    }
+
+    private void tick() {
+        reconcile();
+        jobs.values().forEach(SinkJob::tick);
+        if (!isRenewing && !env.controller().catalog().sinks().isEmpty()) {
+            isRenewing = true;
+            var _ = env.controller()
+                    .renewSinks(jobs.values().stream().map(SinkJob::status).toList())
+                    .whenComplete((granted, failure) -> env.loop().execute(() -> {
+                        isRenewing = false;
+                        tokens = failure == null ? granted : tokens;
+                        reconcile();
+                    }));
+        }
+    }
+
+    private void reconcile() {
+        Catalog catalog = env.controller().catalog();
+        for (SinkJob job : List.copyOf(jobs.values())) {
+            long id = job.sink().id();
+            if (!Objects.equals(tokens.get(id), job.token())
+                    || !catalog.sink(id).equals(Optional.of(job.sink()))) {
+                jobs.remove(id);
+                job.close();
+            }
+        }
+        for (SinkDef sink : catalog.sinks()) {
+            Long token = tokens.get(sink.id());
+            if (token != null && !sink.isStopped() && env.controller().isCatalogConfirmed()) {
+                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, sink, token));
+            }
+        }
+    }
+}

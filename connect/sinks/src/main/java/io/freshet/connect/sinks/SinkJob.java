@@ -1,0 +1,222 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.connect.api.Confidential;
+import io.freshet.controller.protocol.SinkStatus;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.SinkDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Timer;
+import io.freshet.storage.Storage;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One lease of one sink: a session after another, and what each failure teaches the next. */
+final class SinkJob {
+    private static final Logger LOG = LoggerFactory.getLogger(SinkJob.class);
+    private static final long FIRST_PAUSE_MILLIS = 50;
+    private static final long LONGEST_PAUSE_MILLIS = 1000;
+    private static final long LONGEST_PAUSE_AFTER_LOAD_MILLIS = 30_000;
+    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration LONGEST_PATIENCE = Duration.ofMinutes(10);
+    private static final long CUT_OFF_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final String CLAIMING = "its target to answer";
+
+    private final SinkEnv env;
+    private final Storage storage;
+    private final SinkDef sink;
+    private final Holder holder;
+    private @Nullable SinkSession session;
+    private @Nullable Timer retry;
+    private @Nullable Moment shown;
+    private @Nullable String failure;
+    private @Nullable Long unclaimedSince;
+    private Duration patience = FIRST_PATIENCE;
+    private long pauseMillis;
+    private long openedAt;
+    private boolean isCutOff;
+    /** Whether the last failure was of a claim, and so is over when one succeeds. */
+    private boolean failedUnclaimed;
+    /** Once a key has been repeated the sink counts keys itself, so that it needn't try the target until that is mended. */
+    private boolean countsKeys;
+
+    private boolean distrustsShown;
+    private boolean distrustsStaged;
+
+    SinkJob(SinkEnv env, Storage storage, SinkDef sink, long token) {
+        this.env = env;
+        this.storage = storage;
+        this.sink = sink;
+        this.holder = Holder.of(env.loop().config(), sink, token);
+        open();
+    }
+
+    SinkDef sink() {
+        return sink;
+    }
+
+    long token() {
+        return holder.token();
+    }
+
+    SinkStatus status() {
+        String reason = session == null ? null : session.waitingFor();
+        return new SinkStatus(
+                sink.id(),
+                holder.token(),
+                env.loop().self().name(),
+                shown,
+                reason != null ? reason : failure == null && unclaimedSince != null ? CLAIMING : failure,
+                isCutOff);
+    }
+
+    void tick() {
+        if (session != null) {
+            session.advance();
+        }
+    }
+
+    void close() {
+        if (retry != null) {
+            retry.cancel();
+        }
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+
+    /** Returns as much of what the target says as the session is to go by. */
+    Target.Granted onClaimed(Target.Granted found) {
+        if (failedUnclaimed) {
+            failure = null;
+        }
+        unclaimedSince = null;
+        isCutOff = false;
+        return new Target.Granted(
+                distrustsShown ? null : found.shown(),
+                distrustsStaged ? null : found.staged(),
+                found.enforcesKey() && !countsKeys);
+    }
+
+    void onLoaded(boolean isPublished) {
+        distrustsStaged = false;
+        distrustsShown &= !isPublished;
+    }
+
+    void onCurrent(Moment moment) {
+        shown = moment;
+        failure = null;
+        pauseMillis = 0;
+    }
+
+    /** It doesn't try again: with Kafka, even a claim that fails disturbs the rightful holder. */
+    void onOutranked(Holder by) {
+        close();
+        report(
+                by.epoch() == holder.epoch()
+                        ? "its next holder"
+                        : "ALTER SINK ... START, because a sink that was started later has taken its target");
+        // If the controller knows of no later lease, only a new token helps.
+        isCutOff = by.epoch() == holder.epoch();
+    }
+
+    void onContentsMended() {
+        distrustsStaged = true;
+        reopen(0);
+    }
+
+    void onViewFailure(SqlException reason) {
+        if (reason.state() == SqlState.SNAPSHOT_TOO_OLD) {
+            distrustsShown = true;
+            distrustsStaged = true;
+            report("a comparison with its view, whose changes since the target's frontier are not kept");
+        } else {
+            failure = "its view: " + reason.error().message();
+        }
+        failedUnclaimed = false;
+        reopen(0);
+    }
+
+    void onTargetFailure(TargetException reason, boolean countedKeys, boolean wasLoading) {
+        long now = env.loop().nanoTime();
+        long leastPauseMillis = 0;
+        switch (reason.kind()) {
+            case UNREACHABLE, MOVED -> {}
+            case SILENT -> {
+                // A target that is only slow must get its transaction through in the end.
+                if (unclaimedSince == null && patience.compareTo(LONGEST_PATIENCE) < 0) {
+                    patience = patience.multipliedBy(2);
+                }
+            }
+            case DIVERGED -> {
+                distrustsShown = true;
+                distrustsStaged = true;
+            }
+            case DUPLICATE_KEY, REFUSED -> {
+                boolean isDuplicate = reason.kind() == TargetException.Kind.DUPLICATE_KEY;
+                countsKeys |= isDuplicate;
+                // If the view has the key only once, the other row is somebody else's.
+                distrustsShown |= isDuplicate && countedKeys;
+                // The row that was refused may be gone from a later version.
+                distrustsStaged |= wasLoading;
+                leastPauseMillis = wasLoading
+                        ? Math.min(LONGEST_PAUSE_AFTER_LOAD_MILLIS, TimeUnit.NANOSECONDS.toMillis(now - openedAt))
+                        : 0;
+            }
+        }
+        failedUnclaimed = unclaimedSince != null;
+        isCutOff = unclaimedSince != null && now - unclaimedSince > CUT_OFF_NANOS;
+        report(describe(reason.kind()) + ": " + Confidential.mark(reason.reason()));
+        reopen(leastPauseMillis);
+    }
+
+    private static String describe(TargetException.Kind kind) {
+        return switch (kind) {
+            case UNREACHABLE -> "its target, which can't be reached";
+            case SILENT -> "its target, which doesn't answer";
+            case MOVED -> "its target, which is not where the sink left it";
+            case DIVERGED -> "a comparison with its target, whose rows have been changed or lost";
+            case DUPLICATE_KEY -> "its key to be unique";
+            case REFUSED -> "its target, which refuses";
+        };
+    }
+
+    /** What a target says may quote a row, so the log doesn't get it. */
+    private void report(String reason) {
+        if (failure == null || !Confidential.hidden(reason).equals(Confidential.hidden(failure))) {
+            LOG.info("Sink {} waits for {}", sink.name(), Confidential.hidden(reason));
+        }
+        failure = reason;
+    }
+
+    private void reopen(long leastPauseMillis) {
+        close();
+        retry = env.loop().schedule(Duration.ofMillis(Math.max(pauseMillis, leastPauseMillis)), this::open);
+        pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+    }
+
+    private void open() {
+        ViewDef view =
+                env.controller().catalog().viewOfRelation(sink.relation()).orElse(null);
+        if (view == null) {
+            // The sink has been dropped with it.
+            return;
+        }
+        openedAt = env.loop().nanoTime();
+        unclaimedSince = Objects.requireNonNullElse(unclaimedSince, openedAt);
+        try {
+            SinkColumns columns = SinkColumns.of(sink, view);
+            session = new SinkSession(
+                    env, storage, this, view, columns, env.targets().open(sink.destination(), columns, patience));
+            session.claim(holder);
+        } catch (SqlException e) {
+            onViewFailure(e);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.plan.SinkDef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to where a sink writes. Calls block, and come one at a time. Each that writes stores the sink's progress in the same
+ * transaction, and fails if anybody has claimed the target since this connection did. After a failure it is only closed.
+ */
+public interface Target {
+    /**
+     * What a statement learns of a target.
+     *
+     * @param destination with all that was left to the server filled in
+     * @param last whoever claimed it last, if anybody has
+     */
+    record Inspection(
+            SinkDef.Destination destination, @Nullable Holder last) {}
+
+    /** How a claim has ended. */
+    sealed interface Claim {}
+
+    /**
+     * The target is this connection's to write.
+     *
+     * @param shown what readers see, or null if that is not known to be a version of this sink's view
+     * @param staged the load that was under way, if it can be continued
+     * @param enforcesKey whether the target refuses a second row with a key
+     */
+    record Granted(@Nullable ViewVersion shown, @Nullable Staged staged, boolean enforcesKey) implements Claim {}
+
+    record Outranked(Holder by) implements Claim {}
+
+    /** Checks that the target can take the view, and makes it if it is missing. It refuses one that holds data which no sink wrote. */
+    Inspection prepare() throws TargetException;
+
+    /** Fences every earlier connection, and ends its transaction. */
+    Claim claim(Holder holder) throws TargetException;
+
+    /** Takes the target from what it shows to a later version, at once. */
+    void commit(KeyedChanges changes, ViewVersion version) throws TargetException;
+
+    /** Takes the next piece of a load. The first begins it afresh. */
+    void stage(List<RowBatch> rows, boolean isFirst, Staged progress) throws TargetException;
+
+    /** Ends a load: makes the target equal to its rows, and changes only those that differ. */
+    void publish(ViewVersion version) throws TargetException;
+
+    /** Checks, without writing, that the target still is as this connection left it. */
+    void verify() throws TargetException;
+
+    /** Adds bytes that two rows share exactly if the target takes them to have one key. It doesn't block, and any thread may call it. */
+    RowBuilder addKey(RowReader row, RowBuilder out);
+
+    /** Any thread may call it, even during another call, which then fails. */
+    void close();
+}

@@ -1,0 +1,19 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.plan.SinkDef;
+import io.freshet.sql.ast.SinkStatement;
+import java.time.Duration;
+import java.util.Map;
+
+/** Every kind of target. No method blocks. */
+public interface Targets {
+    /** Reads a statement's options and seals their passwords, or refuses them with a {@code SqlException}. */
+    SinkDef.Destination parse(SinkStatement.Into kind, Map<String, String> options);
+
+    /**
+     * A connection that is made at its first call.
+     *
+     * @param patience how long the server may stay silent when it owes an answer
+     */
+    Target open(SinkDef.Destination destination, SinkColumns columns, Duration patience);
+}

@@ -1,0 +1,250 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Exprs;
+import io.freshet.mirror.Pin;
+import io.freshet.mirror.Subscription;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.mirror.Update;
+import io.freshet.mirror.ViewRows;
+import io.freshet.plan.ViewDef;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a view for one session: from its contents at some version, through every change since. It goes on while the target is busy,
+ * so a slow target needs no history. It reads one batch in each turn of the loop.
+ */
+final class ViewIntake implements MapOwner {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
+    private static final Duration FAILING_VIEW_PAUSE = Duration.ofMillis(500);
+
+    /** Hears it on the loop. */
+    interface Listener {
+        /** These are the rows that the changes start from. */
+        void onContents(List<RowBatch> rows, Moment moment);
+
+        /** All changes up to a moment have been added. */
+        void onReached();
+
+        /** It can't go on. With 72000, the version that it was to start from is gone. */
+        void onEnded(SqlException reason);
+    }
+
+    private final SinkEnv env;
+    private final Storage storage;
+    private final ViewDef view;
+    private final Target target;
+    private final @Nullable KeyCounts counts;
+    private final Listener listener;
+    private final Runnable unwatch;
+    private PendingChanges pending;
+    private @Nullable Subscription subscription;
+    private @Nullable Pin pin;
+    private @Nullable CompletableFuture<ViewRows> pinnedRead;
+    /** Where the contents and all changes so far lead. Null while the contents are awaited. */
+    private @Nullable Frontier frontier;
+
+    private @Nullable Moment reached;
+    private @Nullable String viewFailure;
+    private boolean isReading;
+    private boolean isClosed;
+
+    ViewIntake(SinkEnv env, Storage storage, ViewDef view, Target target, boolean countsKeys, Listener listener) {
+        this.env = env;
+        this.storage = storage;
+        this.view = view;
+        this.target = target;
+        this.counts = countsKeys ? new KeyCounts(target) : null;
+        this.listener = listener;
+        this.pending = new PendingChanges(target);
+        this.unwatch = storage.watch(this);
+    }
+
+    /** Starts from the view's present contents. */
+    void begin() {
+        subscribe();
+    }
+
+    /** Starts from an earlier version, whose contents are read only if the caller or the counts need them. */
+    void resume(ViewVersion version, boolean needsContents) {
+        Moment moment = new Moment(version.moment(), 0, 0, version.frontier().without(Frontier.HISTORY));
+        frontier = moment.frontier();
+        subscribe();
+        if (needsContents || counts != null) {
+            isReading = true;
+            pin = env.mirror().pin(moment);
+            pinnedRead = pin.read(view, Exprs.TRUE);
+            var _ = pinnedRead.whenComplete((rows, failure) -> env.loop().execute(() -> {
+                if (failure == null) {
+                    readContents(rows.rows(), moment, this::unpin);
+                } else if (!isClosed) {
+                    listener.onEnded(new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its version is no longer kept"));
+                }
+            }));
+        }
+    }
+
+    /** The moment that the changes lead to, or null if there is none that a target could show. */
+    @Nullable
+    Moment writable() {
+        return isReading || !keysAreUnique() ? null : reached;
+    }
+
+    /** The latest moment with the same rows as this one. */
+    Moment renewed(Moment moment) {
+        Moment latest = subscription == null ? null : subscription.latest();
+        return latest != null
+                        && latest.seq() > moment.seq()
+                        && latest.frontier().equals(moment.frontier())
+                ? latest
+                : moment;
+    }
+
+    boolean keysAreUnique() {
+        return counts == null || counts.areUnique();
+    }
+
+    boolean hasChanges() {
+        return !pending.isEmpty();
+    }
+
+    KeyedChanges takeChanges() {
+        KeyedChanges taken = pending.finish();
+        pending = new PendingChanges(target);
+        return taken;
+    }
+
+    /** What is wrong with the view's rows, as of the last moment that was reached. */
+    @Nullable
+    String fault(SinkColumns columns) {
+        return viewFailure != null
+                ? viewFailure
+                : counts == null || counts.areUnique()
+                        ? null
+                        : "its key to be unique: " + counts.describeRepeated(columns);
+    }
+
+    void close() {
+        isClosed = true;
+        unwatch.run();
+        unpin();
+        unsubscribe();
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        pending.forEachMap(visitor);
+        if (counts != null) {
+            counts.forEachMap(visitor);
+        }
+    }
+
+    private void subscribe() {
+        if (!isClosed) {
+            subscription = env.mirror()
+                    .subscribe(
+                            new SubscriptionRequest(view, Exprs.TRUE, frontier, Frontier.EMPTY, PROGRESS_INTERVAL),
+                            () -> env.loop().execute(this::poll));
+        }
+    }
+
+    private void unsubscribe() {
+        if (subscription != null) {
+            subscription.close();
+            subscription = null;
+        }
+    }
+
+    private void unpin() {
+        if (pin != null && pinnedRead != null) {
+            pinnedRead.cancel(false);
+            pin.close();
+        }
+        pin = null;
+        pinnedRead = null;
+    }
+
+    private void poll() {
+        Update update;
+        try {
+            update = subscription == null || isReading ? null : subscription.poll();
+            if (update == null) {
+                return;
+            }
+            env.controller().refuseFutureTime(view, update.moment());
+        } catch (SqlException e) {
+            onFailure(e);
+            return;
+        }
+        Moment moment = update.moment();
+        if (frontier == null) {
+            readContents(update.changes(), moment, () -> reach(moment));
+        } else {
+            read(update.changes(), 0, batch -> pending.add(batch), () -> reach(moment));
+        }
+    }
+
+    private void reach(Moment moment) {
+        frontier = moment.frontier();
+        reached = moment;
+        viewFailure = null;
+        listener.onReached();
+    }
+
+    /** A view whose query fails recovers by itself, and can then be resumed across the failure. */
+    private void onFailure(SqlException failure) {
+        unsubscribe();
+        if (failure.state() == SqlState.SNAPSHOT_TOO_OLD || failure.state() == SqlState.UNDEFINED_TABLE) {
+            listener.onEnded(failure);
+        } else {
+            viewFailure = "its view, which fails: " + failure.error().message();
+            env.loop().schedule(FAILING_VIEW_PAUSE, this::subscribe);
+            listener.onReached();
+        }
+    }
+
+    private void readContents(List<RowBatch> rows, Moment moment, Runnable then) {
+        read(counts == null ? List.of() : rows, 0, _ -> {}, () -> {
+            listener.onContents(rows, moment);
+            then.run();
+        });
+    }
+
+    private void read(List<RowBatch> batches, int next, Consumer<RowBatch> reader, Runnable then) {
+        if (isClosed) {
+            return;
+        }
+        if (next < batches.size()) {
+            RowBatch batch;
+            try {
+                batch = batches.get(next);
+            } catch (SqlException e) {
+                listener.onEnded(e);
+                return;
+            }
+            reader.accept(batch);
+            if (counts != null) {
+                counts.add(batch);
+            }
+            storage.noteWritten(2L * batch.byteSize());
+        }
+        isReading = next + 1 < batches.size();
+        if (isReading) {
+            storage.whenRoom(() -> env.loop().schedule(Duration.ZERO, () -> read(batches, next + 1, reader, then)));
+        } else {
+            then.run();
+            env.loop().execute(this::poll);
+        }
+    }
+}

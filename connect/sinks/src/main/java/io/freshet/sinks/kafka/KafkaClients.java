@@ -1,0 +1,157 @@
+package io.freshet.sinks.kafka;
+
+import io.freshet.connect.sinks.TargetException;
+import io.freshet.connect.sinks.TargetException.Kind;
+import io.freshet.plan.SinkDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** The clients of one connection. One thread at a time uses them, and any may close them. */
+final class KafkaClients {
+    /** A transaction may hold a whole view's difference. A successor aborts one at once, so this matters only if there is none. */
+    private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(10);
+    /** Time enough to abort an open transaction, which would hold the topic's consumers up. */
+    private static final Duration GOODBYE = Duration.ofSeconds(2);
+
+    private static final int BUFFER_BYTES = 16 << 20;
+    private static final int BATCH_BYTES = 64 << 10;
+
+    /** Uses the clients. */
+    @FunctionalInterface
+    interface Work<T> {
+        T run() throws ExecutionException, InterruptedException, TargetException;
+    }
+
+    private final SinkDef.Topic topic;
+    private final ClusterConfig config;
+    private final Duration patience;
+    /** Held during each call, since a consumer may be closed only between them. */
+    private final ReentrantLock inUse = new ReentrantLock();
+
+    private volatile @Nullable Admin admin;
+    private volatile @Nullable KafkaConsumer<byte[], byte[]> consumer;
+    private volatile @Nullable Producer<byte[], byte[]> producer;
+    private volatile boolean isClosed;
+
+    KafkaClients(SinkDef.Topic topic, ClusterConfig config, Duration patience) {
+        this.topic = topic;
+        this.config = config;
+        this.patience = patience;
+    }
+
+    TopicAdmin openAdmin() throws TargetException {
+        Map<String, Object> settings = settings();
+        settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) patience.toMillis());
+        Admin opened = Admin.create(settings);
+        admin = opened;
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        // A fetch that waits at a topic's end holds up the next read.
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
+        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, BUFFER_BYTES / 4);
+        KafkaConsumer<byte[], byte[]> reader =
+                new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        consumer = reader;
+        return new TopicAdmin(opened, reader, topic.name(), patience);
+    }
+
+    /** Fences every earlier producer of the topic, and ends its transaction. */
+    Producer<byte[], byte[]> openProducer() throws TargetException {
+        Map<String, Object> settings = settings();
+        settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "freshet-" + topic.name());
+        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) TRANSACTION_TIMEOUT.toMillis());
+        settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, patience.toMillis());
+        settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, (int)
+                patience.plusSeconds(1).toMillis());
+        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, BUFFER_BYTES);
+        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, BUFFER_BYTES);
+        settings.put(ProducerConfig.BATCH_SIZE_CONFIG, BATCH_BYTES);
+        Producer<byte[], byte[]> opened =
+                new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        producer = opened;
+        opened.initTransactions();
+        return opened;
+    }
+
+    <T> T use(Work<T> work) throws TargetException {
+        inUse.lock();
+        try {
+            return work.run();
+        } catch (ExecutionException | KafkaException e) {
+            throw failure(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw failure(e);
+        } finally {
+            inUse.unlock();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        interrupt();
+        inUse.lock();
+        try {
+            // The call may have opened another meanwhile.
+            interrupt();
+            Optional.ofNullable(consumer).ifPresent(open -> open.close(CloseOptions.timeout(Duration.ZERO)));
+        } catch (KafkaException e) {
+            // A client that fails to close is gone all the same.
+        } finally {
+            inUse.unlock();
+        }
+    }
+
+    private void interrupt() {
+        try {
+            Optional.ofNullable(consumer).ifPresent(KafkaConsumer::wakeup);
+            Optional.ofNullable(admin).ifPresent(open -> open.close(Duration.ZERO));
+            Optional.ofNullable(producer).ifPresent(open -> open.close(GOODBYE));
+        } catch (KafkaException e) {
+            // The call then ends with its patience.
+        }
+    }
+
+    private Map<String, Object> settings() throws TargetException {
+        if (isClosed) {
+            throw new TargetException(Kind.UNREACHABLE, "the connection has been closed");
+        }
+        Map<String, Object> settings = KafkaOptions.settings(topic, config);
+        settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, (int) patience.toMillis());
+        return settings;
+    }
+
+    private static TargetException failure(Throwable thrown) {
+        Kind kind = switch (thrown) {
+            case TimeoutException _ -> Kind.SILENT;
+            case RetriableException _ -> Kind.UNREACHABLE;
+            case ProducerFencedException _, InvalidProducerEpochException _ -> Kind.MOVED;
+            default -> Kind.REFUSED;
+        };
+        Throwable cause = thrown.getCause();
+        return kind == Kind.REFUSED && cause != null
+                ? failure(cause)
+                : new TargetException(kind, thrown.getClass().getSimpleName() + ": " + thrown.getMessage());
+    }
+}

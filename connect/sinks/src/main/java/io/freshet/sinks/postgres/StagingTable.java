@@ -1,0 +1,140 @@
+package io.freshet.sinks.postgres;
+
+import static io.freshet.sinks.postgres.TargetTable.list;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowReader;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
+import io.freshet.sinks.postgres.TargetTable.Column;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.sql.SQLException;
+import java.util.List;
+import org.postgresql.copy.CopyIn;
+
+/** Where a load's rows wait until all are there. It is unlogged, so it costs no WAL, no publication has it, and a crash empties it. */
+final class StagingTable {
+    private static final int SEND_BYTES = 64 << 10;
+
+    private final TargetConnection connection;
+    private final TargetTable table;
+    private final String name;
+
+    StagingTable(TargetConnection connection, TargetTable table) {
+        this.connection = connection;
+        this.table = table;
+        this.name = TargetTable.quoted(
+                table.schema(),
+                "freshet_stage_%016x".formatted(Hashing.hash(table.name().getBytes(UTF_8))));
+    }
+
+    boolean hasRows(long count) throws SQLException {
+        return TargetTable.exists(name, connection)
+                && connection
+                                .query("SELECT count(*) FROM " + name, row -> row.getLong(1))
+                                .getFirst()
+                        == count;
+    }
+
+    /** Its size and the table's. */
+    long bytesToCompare() throws SQLException {
+        return connection
+                .query("""
+                SELECT sum(pg_table_size(relation)) FROM (SELECT to_regclass(?) UNION SELECT to_regclass(?)
+                    UNION SELECT relid FROM pg_partition_tree(to_regclass(?))) parts(relation)""", row -> row.getLong(1), name, table.quoted(), table.quoted())
+                .getFirst();
+    }
+
+    void create() throws SQLException {
+        drop();
+        connection.execute("CREATE UNLOGGED TABLE " + name + " WITH (autovacuum_enabled = off) AS SELECT "
+                + table.columnNames() + " FROM " + table.quoted() + " WITH NO DATA");
+    }
+
+    void drop() throws SQLException {
+        connection.execute("DROP TABLE IF EXISTS " + name);
+    }
+
+    void add(List<RowBatch> rows, List<ValueType> types) throws SQLException {
+        CopyIn copy = connection.copyIn("COPY " + name + " FROM STDIN");
+        ByteArrayList lines = new ByteArrayList(2 * SEND_BYTES);
+        RowReader row = new RowReader();
+        for (RowBatch batch : rows) {
+            for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
+                addLine(row.wrap(entry), types, lines);
+                if (lines.size() >= SEND_BYTES) {
+                    copy.writeToCopy(lines.elements(), 0, lines.size());
+                    lines.clear();
+                }
+            }
+        }
+        copy.writeToCopy(lines.elements(), 0, lines.size());
+        copy.endCopy();
+    }
+
+    /** Makes the table equal to it, and drops it. */
+    void publish() throws SQLException {
+        String target = table.quoted();
+        String insert = "INSERT INTO " + target + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
+        if (connection.hasRows(target)) {
+            String match = list(table.key(), " AND ", StagingTable::sameKey);
+            // As text, since not every type has an equality, and 1.0 must not pass for 1.00.
+            String differs =
+                    "ROW(" + list(table.columns(), ", ", column -> "t." + column.name()) + ")::text <> ROW(s.*)::text";
+            connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off"
+                    + "; DELETE FROM " + target + " t WHERE NOT EXISTS (SELECT FROM " + name + " s WHERE " + match + ")"
+                    + "; UPDATE " + target + " t SET "
+                    + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + name
+                    + " s WHERE " + match + " AND " + differs
+                    + "; " + insert + " WHERE NOT EXISTS (SELECT FROM " + target + " t WHERE " + match + ")");
+        } else {
+            connection.execute(insert);
+        }
+        if (!table.isIndexed()) {
+            connection.execute(table.indexDefinition());
+        }
+        drop();
+    }
+
+    /** Arrays compare nulls as equal and, unlike IS NOT DISTINCT FROM, can be hashed. */
+    private static String sameKey(Column column) {
+        return (column.notNull()
+                        ? "t.%1$s = s.%1$s"
+                        : "ARRAY[t.%1$s] = ARRAY[s.%1$s] AND (t.%1$s IS NULL) = (s.%1$s IS NULL)")
+                .formatted(column.name());
+    }
+
+    private static void addLine(RowReader row, List<ValueType> types, ByteArrayList out) {
+        for (int column = 0; column < types.size(); column++) {
+            if (row.isNull(column)) {
+                out.add((byte) '\\');
+                out.add((byte) 'N');
+            } else {
+                addEscaped(types.get(column).formatUtf8(Datum.of(row, column)), out);
+            }
+            out.add((byte) (column + 1 < types.size() ? '\t' : '\n'));
+        }
+    }
+
+    private static void addEscaped(byte[] text, ByteArrayList out) {
+        int copied = 0;
+        for (int i = 0; i < text.length; i++) {
+            char escape = switch (text[i]) {
+                case '\\' -> '\\';
+                case '\t' -> 't';
+                case '\n' -> 'n';
+                case '\r' -> 'r';
+                default -> 0;
+            };
+            if (escape != 0) {
+                out.addElements(out.size(), text, copied, i - copied);
+                out.add((byte) '\\');
+                out.add((byte) escape);
+                copied = i + 1;
+            }
+        }
+        out.addElements(out.size(), text, copied, text.length - copied);
+    }
+}

@@ -1,0 +1,189 @@
+package io.freshet.e2e.sinks;
+
+import static io.freshet.e2e.sinks.SinkTrial.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.e2e.TestCluster;
+import io.freshet.servers.KafkaBroker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class KafkaSinkTest {
+    private static SinkTrial trial;
+    private static KafkaBroker broker;
+
+    @BeforeAll
+    static void start() {
+        broker = KafkaBroker.start(
+                "num.partitions=3",
+                "listener.security.protocol.map=CLIENTS:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:SASL_PLAINTEXT",
+                "sasl.enabled.mechanisms=PLAIN",
+                "listener.name.login.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_app='p\" w;d';");
+        trial = new SinkTrial(TestCluster.start(List.of("orders")));
+    }
+
+    @AfterAll
+    static void stop() {
+        trial.cluster().close();
+        broker.close();
+    }
+
+    private static String sink(String name) {
+        return "CREATE SINK %1$s FROM %1$s INTO KAFKA (brokers '%2$s', topic '%1$s', key (k))"
+                .formatted(name, broker.address());
+    }
+
+    private static Map<String, Object> settings() {
+        return Map.of(
+                "bootstrap.servers",
+                broker.address(),
+                "enable.metrics.push",
+                false,
+                "isolation.level",
+                "read_committed",
+                "allow.auto.create.topics",
+                false,
+                "fetch.max.wait.ms",
+                10);
+    }
+
+    private static List<ConsumerRecord<String, String>> records(String topic) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(settings(), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(consumer.partitionsFor(topic).stream()
+                    .map(each -> new TopicPartition(topic, each.partition()))
+                    .toList());
+            consumer.seekToBeginning(consumer.assignment());
+            consumer.endOffsets(consumer.assignment()).forEach((partition, end) -> {
+                while (consumer.position(partition) < end) {
+                    consumer.poll(Duration.ofMillis(20)).forEach(records::add);
+                }
+            });
+        }
+        return records;
+    }
+
+    /** Every record must change what the topic adds up to. */
+    private static void awaitEqual(String name, int gateway) throws Exception {
+        eventually(() -> {
+            Map<String, String> values = new HashMap<>();
+            for (ConsumerRecord<String, String> record : records(name)) {
+                assertThat(
+                                record.value() == null
+                                        ? values.remove(record.key())
+                                        : values.put(record.key(), record.value()))
+                        .isNotEqualTo(record.value());
+            }
+            assertThat(values.values().stream().sorted())
+                    .as(
+                            "%s",
+                            SinkTrial.run(
+                                    trial.cluster().connect(gateway),
+                                    "SELECT name || ': ' || waiting_for FROM freshet.sinks WHERE waiting_for IS NOT NULL"))
+                    .isEqualTo(SinkTrial.run(
+                            trial.cluster().connect(gateway),
+                            "REFRESH MATERIALIZED VIEW " + name,
+                            "SELECT to_json(r)::text FROM " + name + " r ORDER BY 1"));
+        });
+    }
+
+    private static void createSink(String name, int rows) throws Exception {
+        trial.createView(name, rows);
+        trial.sql(sink(name));
+        awaitEqual(name, 1);
+    }
+
+    @Test
+    void sendsAPutOrATombstoneForEachChangedKey() throws Exception {
+        createSink("netted", 5);
+        Frontier commit = Frontier.parse(trial.sql(
+                        "BEGIN; UPDATE orders.netted SET v = 'é\"' WHERE id = 1; DELETE FROM orders.netted WHERE id = 2; COMMIT",
+                        "SHOW freshet.last_commit")
+                .getFirst());
+        awaitEqual("netted", 1);
+        assertThat(records("netted"))
+                .hasSize(7)
+                .filteredOn(record -> Frontier.parse(new String(
+                                record.headers().lastHeader("freshet.frontier").value(), UTF_8))
+                        .covers(commit))
+                .extracting(record -> record.key() + " " + record.value())
+                .containsExactlyInAnyOrder("{\"k\":1} {\"k\":1,\"v\":\"é\\\"\"}", "{\"k\":2} null");
+        eventually(() -> assertThat(records("netted.freshet-progress").getLast().value())
+                .contains("\"frontier\":\"" + commit + "\"", "\"complete\":true"));
+    }
+
+    @Test
+    void holdsWhileAKeyIsRepeatedEvenAfterARestart() throws Exception {
+        createSink("twice", 10);
+        trial.sql(
+                "ALTER SINK twice STOP",
+                "INSERT INTO orders.twice VALUES (11, 7, 'other'), (12, 12, 'held back')",
+                "ALTER SINK twice START");
+        trial.awaitReason("twice", "several rows have (k)=(7)");
+        assertThat(records("twice")).hasSize(10);
+        trial.sql("DELETE FROM orders.twice WHERE id = 7");
+        awaitEqual("twice", 1);
+    }
+
+    @Test
+    void aNewSinkSendsOnlyWhatDiffers() throws Exception {
+        createSink("again", 1000);
+        trial.sql(
+                "DROP SINK again",
+                "UPDATE orders.again SET k = -1 WHERE id = 1",
+                "UPDATE orders.again SET v = NULL WHERE id = 2",
+                sink("again"));
+        awaitEqual("again", 1);
+        assertThat(records("again")).hasSize(1003);
+    }
+
+    @Test
+    void goesOnAfterAPauseOfItsHolderAndACrashOfTheBroker() throws Exception {
+        createSink("tough", 10);
+        int holder = trial.holderOf("tough");
+        trial.cluster().pause("gateway-" + holder);
+        try {
+            SinkTrial.run(trial.cluster().connect(3 - holder), "UPDATE orders.tough SET v = 'first'");
+            awaitEqual("tough", 3 - holder);
+        } finally {
+            trial.cluster().resume("gateway-" + holder);
+        }
+        broker.kill();
+        try {
+            eventually(() -> trial.sql("UPDATE orders.tough SET v = 'second'"));
+            trial.awaitReason("tough", "its target");
+        } finally {
+            broker.startAgain();
+        }
+        awaitEqual("tough", 1);
+        assertThat(records("tough")).hasSize(30);
+    }
+
+    @Test
+    void logsInWithAPasswordThatItNeverShows() throws Exception {
+        trial.createView("guarded", 2);
+        String create = "CREATE SINK guarded FROM guarded INTO KAFKA (brokers '" + broker.loginAddress()
+                + "', topic 'guarded', key (k), user 'app', sasl_mechanism 'plain', sslmode 'disable', password ";
+        trial.assertRefused("55000", "Authentication failed", create + "'wrong')");
+        trial.assertRefused("22023", "host:port", sink("guarded").replace("127.0.0.1", "kafka://127.0.0.1"));
+        trial.sql(create + "'p\" w;d')");
+        awaitEqual("guarded", 1);
+        assertThat(trial.sql("SELECT statement FROM freshet.definitions WHERE statement LIKE 'CREATE SINK guarded %'")
+                        .getFirst())
+                .contains("user 'app'")
+                .doesNotContain("password");
+    }
+}
