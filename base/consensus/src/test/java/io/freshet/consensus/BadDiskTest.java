@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.storage.RaftLog;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.health.HealthMeter;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.sim.SimClusters;
@@ -83,7 +84,7 @@ class BadDiskTest {
         for (SimNode node : List.of(leader, second)) {
             node.disk().wipe();
             node.start(env -> {
-                new RaftLog(env, 1 << 20, _ -> {}).setBallot(50, null);
+                new RaftLog(env, 1 << 20, _ -> {}, new HealthMeter(env)).setBallot(50, null);
                 return env;
             });
             group.sim.runFor(ofSeconds(1));

@@ -48,6 +48,12 @@ public interface Env extends Executor {
     /** The CPU time that this loop has used so far. Ask only on the loop, and not for each message. */
     long cpuNanos();
 
+    /** A clock that runs while the loop has work, whether it has a core or waits for one. Ask on the loop. */
+    long busyNanos();
+
+    /** How long this loop has been held up in ways that say nothing of its machine, as by its own collector. Ask on the loop, and rarely. */
+    long excusedNanos();
+
     /** Microseconds since 1970 on the machine's clock, which may jump either way. */
     long wallMicros();
 

@@ -45,6 +45,16 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public long busyNanos() {
+        return loop.busyNanos();
+    }
+
+    @Override
+    public long excusedNanos() {
+        return loop.excusedNanos();
+    }
+
+    @Override
     public long wallMicros() {
         return loop.wallMicros();
     }
@@ -131,6 +141,11 @@ public abstract class ForwardingEnv implements Env {
             @Override
             public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
                 return loop.network().connect(node, renamed(protocol), listener);
+            }
+
+            @Override
+            public void takeTraffic(Traffic each) {
+                loop.network().takeTraffic(each);
             }
 
             private <Q, R> Protocol<Q, R> renamed(Protocol<Q, R> protocol) {

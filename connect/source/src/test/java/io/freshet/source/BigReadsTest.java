@@ -10,6 +10,7 @@ import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowFormat;
 import io.freshet.runtime.disk.Inheritance;
+import io.freshet.runtime.health.Health;
 import io.freshet.runtime.net.Link;
 import io.freshet.sim.SimNode;
 import io.freshet.source.replica.Replica;
@@ -195,7 +196,7 @@ class BigReadsTest {
                         if (request instanceof ReadProtocol.Read) {
                             link.send(new ReadProtocol.Refused("has no such table"));
                         } else if (request instanceof ReadProtocol.Watch) {
-                            link.send(new ReadProtocol.Progress(1));
+                            link.send(new ReadProtocol.Progress(1, Health.WELL));
                         }
                     }));
         }

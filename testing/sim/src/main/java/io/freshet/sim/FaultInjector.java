@@ -1,6 +1,7 @@
 package io.freshet.sim;
 
 import io.freshet.runtime.Node;
+import io.freshet.runtime.admin.Ailment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -101,6 +102,19 @@ public final class FaultInjector {
                     undoAfter(delay, sim.network().holdUntilRun(node.name(), random.nextDouble()));
                 }
                 startDelays(meanGap);
+            }
+        });
+    }
+
+    /** Also makes a node sick, this often on average, and mostly for long enough that its work is moved. */
+    public void startAilments(Duration meanGap) {
+        sim.after(Duration.ofNanos(random.nextLong(2 * meanGap.toNanos())), () -> {
+            if (!stopped) {
+                SimNode node = sim.node(pick(victims));
+                Ailment ailment = pick(List.of(Ailment.values()));
+                node.setAilment(ailment, random.nextInt(1, ailment == Ailment.SLOW_DISK ? 800 : 15));
+                undoAfter(Duration.ofMillis(random.nextInt(LONGEST_DELAY_MILLIS)), () -> node.setAilment(ailment, 0));
+                startAilments(meanGap);
             }
         });
     }

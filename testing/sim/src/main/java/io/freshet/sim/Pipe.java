@@ -1,6 +1,7 @@
 package io.freshet.sim;
 
 import io.freshet.core.Check;
+import io.freshet.runtime.net.Network;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One direction of a simulated connection. */
 final class Pipe {
+    private static final long FIRST_RESEND_NANOS = 200_000_000;
+
     private enum Kind {
         OPEN,
         DATA,
@@ -24,6 +27,8 @@ final class Pipe {
     private @Nullable Pipe reverse;
     private @Nullable SimLink<?, ?> receiver;
     private long queuedBytes;
+    private long sent;
+    private long resent;
     private int holds;
     private boolean full;
     private boolean opener;
@@ -73,6 +78,12 @@ final class Pipe {
     void release() {
         holds--;
         wake();
+    }
+
+    void takeTraffic(Network.Traffic listener) {
+        listener.onLink(to.name(), sent, resent);
+        sent = 0;
+        resent = 0;
     }
 
     boolean isFull() {
@@ -127,11 +138,23 @@ final class Pipe {
 
     private void add(Kind kind, byte[] bytes) {
         if (!ended) {
-            packets.add(new Packet(kind, network.scheduler().now() + network.drawDelayNanos(), bytes));
+            packets.add(
+                    new Packet(kind, network.scheduler().now() + network.drawDelayNanos() + drawResendNanos(), bytes));
             queuedBytes += bytes.length;
             full |= queuedBytes > network.windowBytes();
             wake();
         }
+    }
+
+    /** A lost packet is sent again as by a kernel that can't be told to hurry, and holds up those behind it. */
+    private long drawResendNanos() {
+        sent++;
+        long waited = 0;
+        while (network.drawLoss(from, to)) {
+            resent++;
+            waited += waited + FIRST_RESEND_NANOS;
+        }
+        return waited;
     }
 
     private void deliverFirst() {

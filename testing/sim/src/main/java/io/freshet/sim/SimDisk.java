@@ -7,6 +7,7 @@ import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -17,6 +18,8 @@ public final class SimDisk implements Disk {
     private final SplittableRandom random;
     private final TreeMap<String, SimFile> files = new TreeMap<>();
     private long capacity = 1L << 40;
+    private long syncNanos;
+    private long syncedNanos;
 
     /** What a disk held at one time. */
     public static final class Copy {
@@ -55,6 +58,15 @@ public final class SimDisk implements Disk {
         if (!candidates.isEmpty()) {
             candidates.get(random.nextInt(candidates.size())).flipBit(random);
         }
+    }
+
+    void setSyncTime(Duration each) {
+        syncNanos = each.toNanos();
+    }
+
+    /** How long all syncs have taken, beyond the time of any offloaded work. */
+    long syncedNanos() {
+        return syncedNanos;
     }
 
     /** Sets the disk's size. A write that would pass it is cut short and fails. */
@@ -178,6 +190,7 @@ public final class SimDisk implements Disk {
         @Override
         public void sync() {
             file().sync();
+            syncedNanos += syncNanos;
         }
 
         @Override

@@ -65,6 +65,16 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
+    public long busyNanos() {
+        return cpuNanos();
+    }
+
+    @Override
+    public long excusedNanos() {
+        return 0;
+    }
+
+    @Override
     public long wallMicros() {
         return process.node.wallMicros();
     }
@@ -103,8 +113,10 @@ final class SimEnv implements Env, Network {
     public <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> done) {
         checkThread();
         Runnable job = () -> {
+            long before = process.node.disk().syncedNanos();
             T result = work.get();
-            scheduler.add(process.node.drawHalfOffloadNanos(), () -> run(() -> done.accept(result)));
+            long syncing = process.node.disk().syncedNanos() - before;
+            scheduler.add(syncing + process.node.drawHalfOffloadNanos(), () -> run(() -> done.accept(result)));
         };
         scheduler.add(process.node.drawHalfOffloadNanos(), () -> process.run(name + " (offloaded)", job));
     }
@@ -153,6 +165,11 @@ final class SimEnv implements Env, Network {
     public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
         checkThread();
         return process.simulation.network().connect(this, node, protocol, listener);
+    }
+
+    @Override
+    public void takeTraffic(Traffic each) {
+        links.forEach(link -> link.takeTraffic(each));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.freshet.sim;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Network;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -87,6 +88,10 @@ final class SimLink<O, I> implements Link<O> {
         if (detach()) {
             out.close();
         }
+    }
+
+    void takeTraffic(Network.Traffic listener) {
+        out.takeTraffic(listener);
     }
 
     boolean isReading() {

@@ -127,6 +127,11 @@ public final class SimNetwork {
         return random.nextLong(shortestNanos, longestNanos + 1);
     }
 
+    boolean drawLoss(SimNode from, SimNode to) {
+        int percent = Math.max(from.lossPercent(), to.lossPercent());
+        return percent > 0 && random.nextInt(100) < percent;
+    }
+
     int drawSurvivors(int inFlight) {
         return random.nextInt(inFlight + 1);
     }

@@ -3,6 +3,7 @@ package io.freshet.sim;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Uptime;
+import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One simulated machine: its disk, its wall clock, and the process that runs on it, if any. */
 public final class SimNode {
+    private static final long CPU_PERIOD_NANOS = 100_000_000;
     private static final long START_MICROS =
             Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
 
@@ -35,6 +37,8 @@ public final class SimNode {
     private long clockErrorMicros;
     private long sleptMicros;
     private int boots;
+    private int lossPercent;
+    private int cpuPercent;
     private long longestOffloadNanos = 1_000_000;
 
     SimNode(Simulation simulation, String name, SplittableRandom random) {
@@ -146,6 +150,15 @@ public final class SimNode {
         longestOffloadNanos = longest.toNanos();
     }
 
+    /** Gives the machine so much of an ailment, as {@code freshet fault} does. 0 ends it. */
+    public void setAilment(Ailment ailment, int amount) {
+        switch (ailment) {
+            case SLOW_DISK -> disk.setSyncTime(Duration.ofMillis(amount));
+            case SLOW_CPU -> cpuPercent = amount;
+            case PACKET_LOSS -> lossPercent = amount;
+        }
+    }
+
     /** What all of this node's processes have done. */
     public Usage usage() {
         return usage;
@@ -180,6 +193,16 @@ public final class SimNode {
     @Nullable
     SimProcess process() {
         return process;
+    }
+
+    int lossPercent() {
+        return lossPercent;
+    }
+
+    /** How long it is until the machine next runs its process, which is 0 while it does. */
+    long nanosUntilCpu() {
+        long intoPeriod = simulation.scheduler().now() % CPU_PERIOD_NANOS;
+        return cpuPercent == 0 || intoPeriod < CPU_PERIOD_NANOS / 100 * cpuPercent ? 0 : CPU_PERIOD_NANOS - intoPeriod;
     }
 
     boolean isPowered() {

@@ -70,7 +70,11 @@ final class SimProcess {
         if (ended) {
             return;
         }
-        if (paused || !postponed.isEmpty()) {
+        boolean isStarved = node.nanosUntilCpu() > 0;
+        if (isStarved && postponed.isEmpty()) {
+            simulation.scheduler().add(node.nanosUntilCpu(), this::catchUp);
+        }
+        if (paused || isStarved || !postponed.isEmpty()) {
             postponed.add(() -> runNow(thread, code));
         } else {
             runNow(thread, code);
@@ -99,7 +103,7 @@ final class SimProcess {
     private void catchUp() {
         if (!paused && !postponed.isEmpty()) {
             postponed.remove().run();
-            simulation.scheduler().add(0, this::catchUp);
+            simulation.scheduler().add(node.nanosUntilCpu(), this::catchUp);
         }
     }
 

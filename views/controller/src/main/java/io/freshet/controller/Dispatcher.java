@@ -121,6 +121,7 @@ final class Dispatcher {
             }
             worker = report.worker();
             workers.heard(worker, report.capacity(), report.ranges(), report.loads());
+            workers.sick().heard(worker, report.health());
             if (report.saved() != null) {
                 saved.heard(worker, report.saved());
             }

@@ -352,6 +352,7 @@ final class Leadership {
         if (!workers.allCalled()) {
             return;
         }
+        workers.diagnose();
         List<Group> groups = groups();
         succession.tick(groups, elapsed);
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
@@ -372,6 +373,7 @@ final class Leadership {
                 groups,
                 state.placement().nextGroup(),
                 workers.live(),
+                workers.sick().shunned(workers.live(), env.config(), planner.copies()),
                 workers::capacity,
                 env.config(),
                 sizes.rows()));

@@ -15,6 +15,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -65,6 +66,7 @@ final class LeadershipRehearsal {
                             groups,
                             placement.nextGroup(),
                             workers.live(),
+                            Set.of(),
                             workers::capacity,
                             config,
                             Map.of()));

@@ -11,6 +11,7 @@ import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.health.HealthMeter;
 import io.freshet.runtime.net.Calls;
 import io.freshet.source.SourceChanges;
 import io.freshet.worker.checkpoint.Checkpoints;
@@ -27,6 +28,7 @@ public final class WorkerNode implements Node {
     private final SourceChanges logs;
     private final StateBudget budget;
     private final Checkpoints checkpoints;
+    private final HealthMeter health;
     private final LeaderLink<Work.Report, Work.Orders> controller;
     private final Map<Long, RangeTask> tasks = new LinkedHashMap<>();
     private final Queue<Work.Orders> pending = new ArrayDeque<>();
@@ -40,6 +42,7 @@ public final class WorkerNode implements Node {
         this.budget = new StateBudget(env.config().get(ClusterSetting.WORKER_MEMORY_BYTES));
         this.checkpoints = new Checkpoints(env.disk());
         this.id = new WorkerId(env.self().name(), env.random().nextLong());
+        this.health = new HealthMeter(env, () -> !tasks.isEmpty());
         Cadence cadence = Cadence.of(env.config());
         this.controller = new LeaderLink<>(
                 env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
@@ -75,6 +78,7 @@ public final class WorkerNode implements Node {
         controller.send(new Work.Report(
                 id,
                 LoadMeter.capacityOf(env),
+                health.health(),
                 tasks.values().stream().map(RangeTask::report).toList(),
                 loads,
                 version == checkpointsReported ? null : checkpoints.all()));

@@ -9,16 +9,24 @@ final class Leadership<R> {
     final int term;
     final Proposals<R> proposals;
     final Barriers barriers;
+    final Handover handover;
 
     private final StateMachine<R> machine;
     private final LeaderSessions sessions;
     private boolean announced;
     private boolean over;
 
-    Leadership(int term, Proposals<R> proposals, Barriers barriers, StateMachine<R> machine, LeaderSessions sessions) {
+    Leadership(
+            int term,
+            Proposals<R> proposals,
+            Barriers barriers,
+            Handover handover,
+            StateMachine<R> machine,
+            LeaderSessions sessions) {
         this.term = term;
         this.proposals = proposals;
         this.barriers = barriers;
+        this.handover = handover;
         this.machine = machine;
         this.sessions = sessions;
     }

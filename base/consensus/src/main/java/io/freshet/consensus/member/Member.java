@@ -16,6 +16,7 @@ import io.freshet.core.Check;
 import io.freshet.core.Heap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.health.HealthMeter;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
@@ -67,6 +68,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final Admission admission;
     private final LeaderSessions sessions;
     private final DiskRoom diskRoom;
+    private final SickLeave sickLeave;
     private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
     private @Nullable Leadership<R> leadership;
@@ -81,13 +83,15 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.storage = new Storage(env);
         var _ = storage.watch(machine);
         this.applier = new Applier<>(env, machine, storage, events);
-        this.ledger = new RaftLog(env, settings.segmentBytes(), applier::enqueue);
+        HealthMeter health = new HealthMeter(env);
+        this.ledger = new RaftLog(env, settings.segmentBytes(), applier::enqueue, health);
         CheckpointLog checkpoints = new CheckpointLog(env, MemberFiles.CHECKPOINTS, settings.segmentBytes());
         this.folder = new OwnFolder(env, ledger, checkpoints);
         this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger, folder::noteLoss);
         this.checkpointer = new Checkpointer(env, recovery, settings.checkpointBytes());
 
         this.peers = new Peers(env, members, events);
+        this.sickLeave = new SickLeave(env, peers, health);
         this.rejoin = new Rejoin(env, recovery, peers, folder::disown);
         this.admission = new Admission(env, folder, peers, rejoin, () -> {
             phase = Phase.RECOVERING;
@@ -242,6 +246,8 @@ public final class Member<R> implements ReplicatedGroup<R> {
             if (ledger.backlogBytes() > MOST_UNWRITTEN_BYTES) {
                 LOG.warn("Giving up the lead, because this disk cannot keep up with the other members'. Check it.");
                 engine.resign();
+            } else if (leadership.isAnnounced()) {
+                sickLeave.review(leadership.handover);
             }
         }
     }
@@ -256,12 +262,14 @@ public final class Member<R> implements ReplicatedGroup<R> {
         }
         if (leadership != null) {
             leadership.proposals.wake();
+            leadership.handover.proceed();
         } else if (running.isLeader()) {
             LOG.info("Elected leader of term {}", ledger.term());
             Proposals<R> proposals = new Proposals<>(env, running, ledger, settings.batchInterval());
             Barriers barriers = new Barriers(
                     env, peers, ledger.term(), () -> applier.applied().index());
-            leadership = new Leadership<>(ledger.term(), proposals, barriers, machine, sessions);
+            leadership = new Leadership<>(
+                    ledger.term(), proposals, barriers, new Handover(env, running, proposals), machine, sessions);
         }
     }
 
@@ -310,6 +318,8 @@ public final class Member<R> implements ReplicatedGroup<R> {
                         onLinkLost(member);
                     }
                 }
+                case PeerMessage.Checkup _ -> sickLeave.answerCheckup(status(0).ready() && diskRoom.hasRoomHere());
+                case PeerMessage.Condition condition -> sickLeave.onCondition(member, condition);
                 case PeerMessage.Survey survey -> rejoin.answer(member, survey);
                 case PeerMessage.Report report -> {
                     rejoin.onReport(member, report);

@@ -6,6 +6,7 @@ import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.Reigns;
 import io.freshet.core.codec.Tag;
+import io.freshet.runtime.health.Health;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -62,4 +63,12 @@ sealed interface PeerMessage {
     /** Asks for a {@link Hello}. A member that has nothing else to send would never find out that its link is dead. */
     @Tag(8)
     record Who() implements PeerMessage {}
+
+    /** The leader doubts its own health, and asks for a {@link Condition}. */
+    @Tag(9)
+    record Checkup() implements PeerMessage {}
+
+    /** How the sender is, and whether it would take the lead. */
+    @Tag(10)
+    record Condition(Health health, boolean mayLead) implements PeerMessage {}
 }

@@ -31,6 +31,7 @@ final class Proposals<R> {
     private long backlogBytes;
     private long nextEntryNanos;
     private boolean scheduled;
+    private boolean paused;
 
     Proposals(Env env, RaftEngine engine, RaftLog ledger, Duration interval) {
         this.env = env;
@@ -53,6 +54,12 @@ final class Proposals<R> {
         } else {
             wake();
         }
+    }
+
+    /** While it is paused, commands wait and the log doesn't grow. */
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
+        wake();
     }
 
     /** Sees to it that an entry is made when one is due. */
@@ -89,7 +96,9 @@ final class Proposals<R> {
 
     private boolean hasRoom() {
         long uncommitted = ledger.last().index() - ledger.committed().index();
-        return !waiting.isEmpty() && uncommitted < (waitingBytes >= FULL_ENTRY_BYTES ? MOST_UNCOMMITTED_ENTRIES : 1);
+        return !paused
+                && !waiting.isEmpty()
+                && uncommitted < (waitingBytes >= FULL_ENTRY_BYTES ? MOST_UNCOMMITTED_ENTRIES : 1);
     }
 
     private void makeEntries() {

@@ -86,9 +86,10 @@ final class Models {
                 new RaftMessage.Accepted(term, m.getLastLogIndex(), m.getFlowControlSequenceNumber());
             case AppendEntriesFailureResponse _ -> new RaftMessage.Rejected(term, committed);
             case PreVoteRequest m ->
-                new RaftMessage.Canvass(term, new LogPosition(m.getLastLogTerm(), m.getLastLogIndex()), true);
+                new RaftMessage.Canvass(term, new LogPosition(m.getLastLogTerm(), m.getLastLogIndex()), true, false);
             case VoteRequest m ->
-                new RaftMessage.Canvass(term, new LogPosition(m.getLastLogTerm(), m.getLastLogIndex()), false);
+                new RaftMessage.Canvass(
+                        term, new LogPosition(m.getLastLogTerm(), m.getLastLogIndex()), false, !m.isSticky());
             case PreVoteResponse m -> new RaftMessage.Vote(term, m.isGranted(), true);
             case VoteResponse m -> new RaftMessage.Vote(term, m.isGranted(), false);
             default ->
@@ -136,7 +137,7 @@ final class Models {
                 .setTerm(canvass.term())
                 .setLastLogTerm(canvass.last().term())
                 .setLastLogIndex(canvass.last().index())
-                .setSticky(true)
+                .setSticky(!canvass.invited())
                 .build();
     }
 

@@ -155,6 +155,20 @@ public final class RaftEngine {
         executor.execute(() -> node.toFollower(state.term()));
     }
 
+    /** How many entries of this leader's a follower is not known to have synced. */
+    public long entriesLacked(String member) {
+        LeaderState leading = Check.notNull(state.leaderState(), "the leader's state");
+        return ledger.last().index()
+                - leading.getFollowerState(new Endpoint(member)).matchIndex();
+    }
+
+    /** Gives up the lead, and has a follower that lacks no entry stand at once. */
+    public void handOverTo(String heir) {
+        host.send(heir, new RaftMessage.TakeOver(state.term()));
+        modestUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
+        resign();
+    }
+
     /** Handles a message from another member's engine. */
     public void receive(String member, RaftMessage message) {
         Endpoint sender = new Endpoint(member);
@@ -166,6 +180,7 @@ public final class RaftEngine {
             case RaftMessage.Vote vote -> counted(sender, vote);
             case RaftMessage.Rejected rejected -> executor.execute(() -> rejected(sender, rejected));
             case RaftMessage.Behind behind -> behind(member, behind);
+            case RaftMessage.TakeOver(int term) -> executor.execute(() -> takeOver(member, term));
             case RaftMessage.Heavy(long bytes) -> {
                 burden.expect(bytes);
                 heardFromLeader(member, state.term());
@@ -204,6 +219,13 @@ public final class RaftEngine {
         if (member.equals(leader())) {
             graceUntil = 0;
             clock.skip(tuning.failureTimeout());
+        }
+    }
+
+    private void takeOver(String from, int term) {
+        if (term == state.term() && from.equals(leader())) {
+            node.leader(null);
+            node.toCandidate(false);
         }
     }
 

@@ -32,9 +32,10 @@ public sealed interface RaftMessage {
      * Asks for a vote.
      *
      * @param trial whether this only asks if the vote would be given, so that a hopeless candidate raises no term
+     * @param invited whether the leader has asked the candidate to stand, so that having just heard from it is no reason to refuse
      */
     @Tag(5)
-    record Canvass(int term, LogPosition last, boolean trial) implements RaftMessage {}
+    record Canvass(int term, LogPosition last, boolean trial, boolean invited) implements RaftMessage {}
 
     /** The answer to a {@link Canvass}. */
     @Tag(6)
@@ -43,4 +44,8 @@ public sealed interface RaftMessage {
     /** The sender is about to log a command of this size, which is a {@link Burden}. */
     @Tag(7)
     record Heavy(long bytes) implements RaftMessage {}
+
+    /** The leader has stepped down in favour of the receiver, which has its whole log and should stand at once. */
+    @Tag(8)
+    record TakeOver(int term) implements RaftMessage {}
 }

@@ -7,6 +7,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.runtime.disk.SegmentLog.Page;
+import io.freshet.runtime.health.HealthMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class RaftLog {
      */
     public record Stored(LogEntry entry, long committed) {}
 
+    private final HealthMeter health;
     private final Tracked ballots;
     private final Tracked entries;
     private final Consumer<LogEntry> onCommit;
@@ -39,7 +41,7 @@ public final class RaftLog {
     private LogPosition committed = LogPosition.START;
 
     /** A log that knows whether it has changed since it was last synced. */
-    private static final class Tracked {
+    private final class Tracked {
         final SegmentLog log;
         long changes;
         long durableChanges;
@@ -59,7 +61,9 @@ public final class RaftLog {
                 done.run();
                 return;
             }
+            Runnable timed = health.timeSync();
             log.sync(() -> {
+                timed.run();
                 durableChanges = wanted;
                 done.run();
             });
@@ -67,7 +71,8 @@ public final class RaftLog {
     }
 
     /** Opens the files. The ledger is of no use until {@link #loadBallot} and {@link #rewind} have been called. */
-    public RaftLog(Env env, int segmentBytes, Consumer<LogEntry> onCommit) {
+    public RaftLog(Env env, int segmentBytes, Consumer<LogEntry> onCommit, HealthMeter health) {
+        this.health = health;
         this.ballots = new Tracked(SegmentLog.open(env, MemberFiles.BALLOTS, BALLOT_SEGMENT_BYTES));
         this.entries = new Tracked(SegmentLog.open(env, MemberFiles.ENTRIES, segmentBytes));
         this.onCommit = onCommit;

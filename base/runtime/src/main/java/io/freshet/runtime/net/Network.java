@@ -11,6 +11,15 @@ public interface Network {
      */
     <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener);
 
+    /** Tells what this loop's open links have carried since the last call. Of very many links, it takes some. */
+    void takeTraffic(Traffic each);
+
+    /** Hears of one link at a time. */
+    @FunctionalInterface
+    interface Traffic {
+        void onLink(String peer, long packetsSent, long packetsSentAgain);
+    }
+
     /** Takes the links that other nodes open. */
     @FunctionalInterface
     interface Acceptor<Q, R> {

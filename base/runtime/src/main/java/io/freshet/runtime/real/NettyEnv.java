@@ -48,6 +48,7 @@ public final class NettyEnv implements Env {
     private final RandomGenerator random = new SplittableRandom(Handshake.randomLong());
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean draining = new AtomicBoolean();
+    private @Nullable OwnDelays ownDelays;
     private volatile boolean closed;
     private volatile LongSupplier turnSpacing = () -> 0;
 
@@ -92,7 +93,7 @@ public final class NettyEnv implements Env {
         turnSpacing = nanos;
     }
 
-    /** A clock that runs while the loop has work, whether it has a core or waits for one. Ask on the loop. */
+    @Override
     public long busyNanos() {
         return System.nanoTime() - turns.idleNanos();
     }
@@ -115,6 +116,14 @@ public final class NettyEnv implements Env {
     @Override
     public long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public long excusedNanos() {
+        if (ownDelays == null) {
+            ownDelays = new OwnDelays(host.self);
+        }
+        return ownDelays.nanos();
     }
 
     @Override

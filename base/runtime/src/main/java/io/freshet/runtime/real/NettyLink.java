@@ -3,11 +3,14 @@ package io.freshet.runtime.real;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +43,9 @@ final class NettyLink<O, I> implements Link<O> {
     private Listener<I> listener = _ -> {};
     private @Nullable Channel channel;
     private long unsentBytes;
+    private long writes;
+    private long writtenBytes;
+    private long resendsTold;
     private int lossPercent;
     private boolean open = true;
     private boolean established;
@@ -147,6 +153,17 @@ final class NettyLink<O, I> implements Link<O> {
         adjustReading();
     }
 
+    /** The kernel's count of packets is not within Netty's reach, so it is worked out from the writes. */
+    void takeTraffic(Network.Traffic listener) {
+        if (writes > 0 && channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            EpollTcpInfo tcp = socket.tcpInfo();
+            listener.onLink(peer, writes + writtenBytes / Math.max(1, tcp.sndMss()), tcp.totalRetrans() - resendsTold);
+            resendsTold = tcp.totalRetrans();
+            writes = 0;
+            writtenBytes = 0;
+        }
+    }
+
     void setLoss(int percent) {
         if (percent != lossPercent && !immuneToCuts && channel().isOpen()) {
             lossPercent = percent;
@@ -184,6 +201,8 @@ final class NettyLink<O, I> implements Link<O> {
             for (byte[] body; (body = unsent.poll()) != null; ) {
                 frames.writeInt(body.length).writeBytes(body);
             }
+            writes++;
+            writtenBytes += unsentBytes;
             unsentBytes = 0;
             channel().writeAndFlush(frames);
         }

@@ -17,6 +17,9 @@ import java.util.Set;
 
 /** The links of one {@link NettyEnv}. */
 final class NettyNetwork implements Network {
+    /** Each costs a system call. */
+    private static final int MOST_LINKS_COUNTED = 64;
+
     private final NettyEnv env;
     private final Host host;
     private final Set<NettyLink<?, ?>> links = new LinkedHashSet<>();
@@ -58,6 +61,11 @@ final class NettyNetwork implements Network {
                 : bootstrap.connect(target.host(), target.port()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         adopt(link, opening.channel());
         return link;
+    }
+
+    @Override
+    public void takeTraffic(Traffic each) {
+        links.stream().limit(MOST_LINKS_COUNTED).forEach(link -> link.takeTraffic(each));
     }
 
     <Q, R> void accept(Channel channel, Host.Server<Q, R> server, String peer) {

@@ -124,7 +124,7 @@ public final class Tls {
         }
     }
 
-    private static boolean isLoopback(String host) {
+    public static boolean isLoopback(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
     }

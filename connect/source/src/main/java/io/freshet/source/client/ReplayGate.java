@@ -3,6 +3,8 @@ package io.freshet.source.client;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.health.Health;
+import io.freshet.runtime.health.Probation;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.wire.ReadProtocol;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * late, the others are asked how far they are, and what is left of the reads moves to one that is ahead. Lateness is a
  * read's age, not a gap between answers, since a replica that lags by a steady 30 s answers as regularly as any.
  *
- * <p>A reader that has had to leave its favourite replica asks it now and then, and goes back when it is level.
+ * <p>A reader that has had to leave its favourite replica asks it now and then, and goes back when it is level. It also leaves a replica
+ * that is sick beside another, and then stays away for longer.
  *
  * <p>Ticks are counted rather than time, and only while reading, so that no replica is blamed for this node's pauses.
  */
@@ -46,6 +49,7 @@ final class ReplayGate {
 
     private static final long HOMING_NANOS = Duration.ofSeconds(3).toNanos();
 
+    private static final long COMPARING_NANOS = Duration.ofMillis(500).toNanos();
     private static final long UNKNOWN = -1;
 
     /** Takes the answer to one read. */
@@ -87,6 +91,7 @@ final class ReplayGate {
     private Peer current;
     private long epoch;
     private long askedFavouriteNanos;
+    private long comparedNanos;
     private @Nullable Timer ticker;
     private long ticks;
     private int ticksBehindAnother;
@@ -100,6 +105,7 @@ final class ReplayGate {
         this.purpose = purpose;
         this.salt = env.random().nextLong();
         this.askedFavouriteNanos = env.nanoTime();
+        this.comparedNanos = askedFavouriteNanos - COMPARING_NANOS;
         rank();
         Check.that(!peers.isEmpty(), "source %s has no replica", source);
         this.current = peers.getFirst();
@@ -193,11 +199,25 @@ final class ReplayGate {
     /** Called when a read has ended in good time. */
     private void askFavourite(long position) {
         Peer favourite = peers.getFirst();
-        if (!favourite.equals(current) && env.nanoTime() - askedFavouriteNanos >= HOMING_NANOS) {
+        if (!favourite.equals(current)
+                && !favourite.probation.isOn(env.nanoTime())
+                && env.nanoTime() - askedFavouriteNanos >= HOMING_NANOS) {
             askedFavouriteNanos = env.nanoTime();
             favourite.disconnect();
             favourite.homingAt = position;
             favourite.connect().send(new ReadProtocol.Watch(position));
+        }
+    }
+
+    /** Asks some other replicas how they are, if the current one may be sick. */
+    private void compareIfSuspect() {
+        if (current.health.isSuspect() && env.nanoTime() - comparedNanos >= COMPARING_NANOS) {
+            comparedNanos = env.nanoTime();
+            peers.stream()
+                    .filter(peer -> !peer.equals(current))
+                    .limit(FIRST_WATCHED)
+                    .forEach(peer -> peer.connect()
+                            .send(new ReadProtocol.Watch(Math.max(0, Math.max(peer.watched, current.replayed)))));
         }
     }
 
@@ -306,6 +326,8 @@ final class ReplayGate {
     private final class Peer implements Link.Listener<ReadProtocol.Reply> {
         private final String name;
         private @Nullable Link<ReadProtocol.Request> link;
+        private final Probation probation = new Probation();
+        private Health health = Health.WELL;
         private long replayed = UNKNOWN;
         private long watched = UNKNOWN;
 
@@ -332,6 +354,15 @@ final class ReplayGate {
 
         boolean canServe() {
             return isAnswering() && replayed >= needed();
+        }
+
+        boolean mayRelieve(Peer other) {
+            return other.health.isSickBeside(health)
+                    && !health.isSuspect()
+                    && !lacksIt
+                    && refusal == null
+                    && replayed != UNKNOWN
+                    && replayed >= other.replayed;
         }
 
         String describe() {
@@ -402,12 +433,17 @@ final class ReplayGate {
                 case ReadProtocol.Pushed pushed -> onPushed(pushed);
                 case ReadProtocol.Progress progress -> {
                     replayed = progress.replayed();
+                    health = progress.health();
                     if (equals(current)) {
                         purpose.onProgress(replayed);
+                        compareIfSuspect();
                     }
                     boolean isLevel = homingAt != UNKNOWN && replayed >= homingAt && !equals(current);
                     homingAt = UNKNOWN;
-                    if (isLevel) {
+                    if (mayRelieve(current)) {
+                        current.probation.begin(env.nanoTime());
+                        moveTo(this);
+                    } else if (isLevel && !health.isSickBeside(current.health)) {
                         moveTo(this);
                     }
                     reconsider();

@@ -73,9 +73,9 @@ final class PushSession implements Link.Listener<ReadProtocol.Request> {
         }
     }
 
-    /** Shows a process that is waiting that this replica is alive. */
+    /** Shows a process that is waiting that this replica is alive, and any that it may be sick. */
     void beat() {
-        if (awaited() != NONE && link.isWritable()) {
+        if ((awaited() != NONE || pusher.health().isSuspect()) && link.isWritable()) {
             reportProgress();
         }
     }
@@ -123,7 +123,7 @@ final class PushSession implements Link.Listener<ReadProtocol.Request> {
 
     private void reportProgress() {
         long readable = pusher.readable();
-        link.send(new ReadProtocol.Progress(readable));
+        link.send(new ReadProtocol.Progress(readable, pusher.health()));
         watched = readable >= watched ? NONE : watched;
     }
 }

@@ -2,6 +2,8 @@ package io.freshet.source.replica;
 
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.health.Health;
+import io.freshet.runtime.health.HealthMeter;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryQueue;
 import io.freshet.source.log.LogPoint;
@@ -36,6 +38,7 @@ final class Pusher {
     private final Set<PushSession> sessions = new LinkedHashSet<>();
 
     private final EntryQueue replayed = new EntryQueue();
+    private volatile @Nullable HealthMeter meter;
     private boolean isReadable;
 
     /** The sequence number up to which every session has had the entries. */
@@ -50,6 +53,7 @@ final class Pusher {
         this.loop = loop;
         this.maxBytes = loop.config().get(ClusterSetting.SOURCE_WINDOW_BYTES);
         loop.execute(() -> {
+            meter = new HealthMeter(loop);
             loop.network().serve(ReadProtocol.PUSH, link -> {
                 PushSession session = new PushSession(link, this, knowsTable);
                 sessions.add(session);
@@ -57,6 +61,11 @@ final class Pusher {
             });
             loop.every(ReadProtocol.HEARTBEAT, () -> sessions.forEach(PushSession::beat));
         });
+    }
+
+    Health health() {
+        HealthMeter started = meter;
+        return started == null ? Health.WELL : started.health();
     }
 
     synchronized void onApplied(CommittedEntry entry) {

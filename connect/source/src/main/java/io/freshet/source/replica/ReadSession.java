@@ -135,7 +135,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     }
 
     private void reportProgress() {
-        link.send(new ReadProtocol.Progress(replica.readable()));
+        link.send(new ReadProtocol.Progress(replica.readable(), replica.health()));
         if (replica.readable() >= watched) {
             watched = NOT_WATCHING;
         }

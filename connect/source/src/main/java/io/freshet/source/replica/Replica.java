@@ -3,6 +3,7 @@ package io.freshet.source.replica;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.health.Health;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.Selection;
 import io.freshet.source.log.CommittedEntry;
@@ -97,6 +98,10 @@ public final class Replica {
 
     static Database emptyDatabase(Env env) {
         return new Database(Database.Use.REPLICA, LogPoint.origin(env.config()));
+    }
+
+    Health health() {
+        return pusher.health();
     }
 
     Storage storage() {

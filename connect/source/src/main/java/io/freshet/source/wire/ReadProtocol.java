@@ -2,6 +2,7 @@ package io.freshet.source.wire;
 
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
+import io.freshet.runtime.health.Health;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.Narrowing;
 import io.freshet.source.Selection;
@@ -106,7 +107,7 @@ public final class ReadProtocol {
     public sealed interface Reply {}
 
     @Tag(1)
-    public record Progress(long replayed) implements Reply {}
+    public record Progress(long replayed, Health health) implements Reply {}
 
     /**
      * Entries that the replica has replayed, each with the position that it proves, and without most of what is not selected.

@@ -13,6 +13,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -29,8 +30,9 @@ import picocli.CommandLine.TypeConversionException;
         scope = ScopeType.INHERIT,
         sortOptions = false,
         usageHelpWidth = 100,
-        versionProvider = RootCommand.Version.class,
-        subcommands = {
+        versionProvider = RootCommand.Version.class)
+public final class RootCommand {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             StatusCommand.class,
@@ -52,14 +54,28 @@ import picocli.CommandLine.TypeConversionException;
             FaultCommand.class,
             ExportCommand.class,
             BackupCommand.class,
-            RestoreCommand.class
-        })
-public final class RootCommand {
+            RestoreCommand.class);
+
     private RootCommand() {}
 
     public static CommandLine commandLine() {
-        return new CommandLine(new RootCommand())
-                .setExpandAtFiles(false)
+        return commandLine(COMMANDS);
+    }
+
+    /** Gives the exit status. Reading every command's options takes a fifth of a second, so it reads only those of one that is named. */
+    public static int execute(String... args) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .limit(1)
+                .toList();
+        return commandLine(named.isEmpty() ? COMMANDS : named).execute(args);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine root = new CommandLine(new RootCommand());
+        commands.forEach(root::addSubcommand);
+        return root.setExpandAtFiles(false)
                 .registerConverter(Scenario.class, RootCommand::scenario)
                 .setParameterExceptionHandler((e, _) -> {
                     String command = e.getCommandLine().getCommandSpec().qualifiedName();

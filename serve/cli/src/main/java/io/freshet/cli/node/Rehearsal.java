@@ -60,7 +60,7 @@ public final class Rehearsal {
                     "no cluster formed");
         }
         play(Logins.gateways(config).firstEntry().getValue());
-        System.exit(RootCommand.commandLine().execute("status", "--json", "--dir", args[0]));
+        System.exit(RootCommand.execute("status", "--json", "--dir", args[0]));
     }
 
     private static void play(Endpoint gateway) throws SQLException {

@@ -31,12 +31,6 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     private static final Duration ROLL_PATIENCE = Duration.ofMillis(200);
 
     /**
-     * The deadline is for silent nodes. A gateway that has said that it is ready takes a second at most over the views, so
-     * anything longer is a machine that is short of CPU, and giving up would only report a healthy cluster wrongly.
-     */
-    private static final Duration FOR_A_READY_GATEWAY = Duration.ofSeconds(15);
-
-    /**
      * One node.
      *
      * @param pid null if it has no process on this machine
@@ -83,8 +77,7 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                 .map(answers::get)
                 .filter(Objects::nonNull)
                 .toList();
-        Deadline forViews =
-                gateways.stream().anyMatch(NodeStatus::ready) ? Deadline.after(FOR_A_READY_GATEWAY) : deadline;
+        Deadline forViews = gateways.stream().anyMatch(NodeStatus::ready) ? deadline.extended() : deadline;
         Optional<List<ViewStatus>> views =
                 gateways.isEmpty() ? asking.getNow(Optional.empty()) : forViews.await(asking, Optional.empty());
         return new ClusterStatus(nodes, sources, views.orElse(List.of()), views.isPresent());

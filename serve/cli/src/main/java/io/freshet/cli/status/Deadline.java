@@ -4,13 +4,32 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The one instant at which all of a command's waits end. */
-public record Deadline(long nanos) {
+/**
+ * When a command's waits end.
+ *
+ * @param nanos for nodes that may be silent
+ * @param overtime how much longer it waits for a node that has been heard from
+ */
+public record Deadline(long nanos, Duration overtime) {
+    private static final Duration USUAL_OVERTIME = Duration.ofSeconds(15);
+
     /** A question that is asked late still gets this long, or a slow start would make healthy nodes look silent. */
     private static final Duration ROUND_TRIP = Duration.ofMillis(200);
 
+    public Deadline(long nanos) {
+        this(nanos, USUAL_OVERTIME);
+    }
+
     public static Deadline after(Duration duration) {
         return new Deadline(System.nanoTime() + duration.toNanos());
+    }
+
+    public Deadline withOvertime(Duration other) {
+        return new Deadline(nanos, other);
+    }
+
+    Deadline extended() {
+        return new Deadline(nanos + overtime.toNanos(), Duration.ZERO);
     }
 
     Duration left() {

@@ -66,6 +66,10 @@ public final class Planner {
         this.saved = new SavedRuns(moments);
     }
 
+    public int copies() {
+        return copies;
+    }
+
     public SavedRuns saved() {
         return saved;
     }
@@ -385,7 +389,10 @@ public final class Planner {
             } else {
                 Run next = factory.place(
                         group.id(), group.views(), latest, move.to(), group.isPrimary(move.member()), old.id());
-                started.add(move.reason().keepsPlan() ? factory.asCopy(next, group.runs(RunHealth::isReady)) : next);
+                started.add(
+                        move.reason().keepsPlan()
+                                ? factory.asCopy(next, group.runs(health -> health.isReady() && !health.sick()))
+                                : next);
             }
         }
 

@@ -20,7 +20,7 @@ final class Rebalancer {
 
     /** Why a run moves, most urgent first. */
     enum Reason {
-        DRAIN(0, "one of its workers is draining"),
+        DRAIN(0, "one of its workers is draining or sick"),
         OUTGROWN(0, "its tables have outgrown its plan"),
         CROWDING(1, "it leaves no workers for a standby"),
         OVERLAP(1, "one failure would stop it and another copy"),

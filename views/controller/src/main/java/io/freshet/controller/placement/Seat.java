@@ -8,7 +8,7 @@ final class Seat {
     final Capacity capacity;
     final String machine;
     final String zone;
-    /** False while it drains. */
+    /** False while it drains, or is shunned for being sick. */
     final boolean open;
 
     /** The weight of its ranges, in cores. */

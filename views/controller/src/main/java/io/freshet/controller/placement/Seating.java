@@ -36,7 +36,11 @@ final class Seating {
             WorkerId worker = byName.get(node.name());
             if (worker != null && node.role() == Role.WORKER) {
                 Seat seat = new Seat(
-                        worker, situation.capacities().apply(worker), node.machine(), node.zone(), !node.draining());
+                        worker,
+                        situation.capacities().apply(worker),
+                        node.machine(),
+                        node.zone(),
+                        !node.draining() && !situation.shunned().contains(worker));
                 seats.put(worker, seat);
                 if (seat.open) {
                     open.add(seat);

@@ -5,6 +5,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -12,6 +13,7 @@ import java.util.function.Function;
  *
  * @param nextGroup the least id for a new group; ids order groups by age
  * @param workers those that are live
+ * @param shunned those of them that are sick, and are treated as draining
  * @param capacities what each of them can give
  * @param config says where each worker is, and which are draining
  * @param tableRows the rows of each table, by its id
@@ -21,6 +23,7 @@ public record Situation(
         List<Group> groups,
         long nextGroup,
         List<WorkerId> workers,
+        Set<WorkerId> shunned,
         Function<WorkerId, Capacity> capacities,
         ClusterConfig config,
         Map<Long, Long> tableRows) {

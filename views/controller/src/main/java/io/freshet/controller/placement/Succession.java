@@ -41,7 +41,9 @@ public final class Succession {
                 claim.dueAt = WAIT_AFTER_LOSS.multipliedBy(1L << Math.min(claim.losses++, MOST_DOUBLINGS));
             }
             claim.leased = primary.health().leased();
-            claim.waited = primary.health().isReady() && !claim.leased ? claim.waited.plus(elapsed) : Duration.ZERO;
+            claim.waited = primary.health().isReady() && !primary.health().sick() && !claim.leased
+                    ? claim.waited.plus(elapsed)
+                    : Duration.ZERO;
         }
         primaries.keySet().retainAll(present);
     }
@@ -64,6 +66,15 @@ public final class Succession {
         }
         return group.successorOf(speaker)
                 .filter(next -> next.health().isReady())
+                .or(() -> reliefFor(speaker, group))
                 .map(Member::run);
+    }
+
+    private static Optional<Member> reliefFor(Member holder, Group group) {
+        return group.members().stream()
+                .filter(other -> holder.health().sick()
+                        && other.health().isReady()
+                        && !other.health().sick())
+                .findFirst();
     }
 }

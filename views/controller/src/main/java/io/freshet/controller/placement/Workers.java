@@ -40,6 +40,7 @@ public final class Workers {
     }
 
     private final Map<String, Worker> byName = new TreeMap<>();
+    private final SickWorkers sick = new SickWorkers();
     private final int expected;
     private final Duration patience;
     private final Duration grace;
@@ -55,6 +56,15 @@ public final class Workers {
 
     public void tick(Duration elapsed) {
         now = now.plus(elapsed);
+    }
+
+    public SickWorkers sick() {
+        return sick;
+    }
+
+    /** Compares the live workers' health. */
+    public void diagnose() {
+        sick.review(live(), now);
     }
 
     /** Files a report. A range whose load isn't given keeps the last. */
@@ -117,7 +127,7 @@ public final class Workers {
             RangeReport report = report(worker, run);
             if (report != null) {
                 if (report.phase() == Phase.BROKEN) {
-                    return new RunHealth(Phase.BROKEN, false, null, report.waitingFor());
+                    return new RunHealth(Phase.BROKEN, false, false, null, report.waitingFor());
                 }
                 failed |= report.phase() == Phase.FAILED;
                 waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
@@ -131,7 +141,12 @@ public final class Workers {
         if (waitingFor == null && peer != null) {
             waitingFor = "rows from " + peer;
         }
-        return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, silent, waitingFor);
+        return new RunHealth(
+                failed ? Phase.FAILED : phase,
+                leased && !failed,
+                run.workers().stream().anyMatch(sick::contains),
+                silent,
+                waitingFor);
     }
 
     /** The views that the run has given up. */

@@ -6,6 +6,7 @@ import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.placement.WorkerId;
+import io.freshet.runtime.health.Health;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Work {
     public record Report(
             WorkerId worker,
             Capacity capacity,
+            Health health,
             List<RangeReport> ranges,
             Map<Long, RangeLoad> loads,
             @Nullable List<SavedRange> saved) {}

@@ -126,7 +126,14 @@ final class FakeCluster {
                     .filter(group -> !heirsLag || !group.isPublishing())
                     .forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
             Placement.Change change = planner.plan(new Situation(
-                    catalog, groups, placement.nextGroup(), workers.live(), workers::capacity, config, tableRows));
+                    catalog,
+                    groups,
+                    placement.nextGroup(),
+                    workers.live(),
+                    Set.of(),
+                    workers::capacity,
+                    config,
+                    tableRows));
             runsStarted += change.started().size();
             placement = placement.apply(change);
         }
