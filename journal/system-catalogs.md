@@ -68,7 +68,7 @@ dbt makes `x__dbt_tmp`, swaps the names, and drops the old view with `CASCADE`. 
 **A wrong guess.** A script of dbt's statements passed, and dbt itself failed. It works out from `pg_depend` what a `CASCADE` drops, and then makes those views without looking. So a view got `42P07`,
 and a changed materialized view, made with `IF NOT EXISTS`, silently kept its old query. Hiding the dependencies would fail when a model has changed. Now the catalog notes what PostgreSQL would have dropped, and `SparedView` lets it give way.
 
-## Not done: knex
+## knex, which came [later](migration-records.md)
 
 knex records a migration in the migration's own transaction, so the catalog and a source would have to commit as one. That takes a prepared change in the catalog, which the source's commit decides,
 and which every other DDL, switch and backup must respect. Committing one after the other could record a migration that never ran.

@@ -74,8 +74,16 @@ public sealed interface Operation {
      *
      * @param table as the catalog has it, without the DDL
      * @param unlessEmpty the error if the table has a row, or null if it may
+     * @param joint if given, the commit only holds the table's changes under this number. They land once the catalog's table has it
      */
-    record Fence(TableDef table, @Nullable SqlError unlessEmpty) implements Operation {}
+    record Fence(
+            TableDef table,
+            @Nullable SqlError unlessEmpty,
+            @Nullable Long joint) implements Operation {
+        public Fence(TableDef table, @Nullable SqlError unlessEmpty) {
+            this(table, unlessEmpty, null);
+        }
+    }
 
     /**
      * Empties a table that has already left the catalog. From then on, whether or not this transaction commits, other

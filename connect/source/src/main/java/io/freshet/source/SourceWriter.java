@@ -5,6 +5,8 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryWriter;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -31,4 +33,17 @@ public interface SourceWriter {
 
     /** Disconnects for good. No callback runs after this. */
     void close();
+
+    /** Brings news of the catalog, and says whether it arrived. A slow failover makes a commit lapse, so it tries twice. */
+    default CompletableFuture<Boolean> tell(Operation news) {
+        CompletableFuture<Boolean> told = new CompletableFuture<>();
+        begin().commit(List.of(news), first -> {
+            if (first instanceof TransactionResult.Done) {
+                told.complete(true);
+            } else {
+                begin().commit(List.of(news), second -> told.complete(second instanceof TransactionResult.Done));
+            }
+        });
+        return told;
+    }
 }

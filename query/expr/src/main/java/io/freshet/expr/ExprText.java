@@ -82,7 +82,9 @@ public final class ExprText {
             return "NULL";
         }
         if (literal.value() instanceof Datum.Failure(SqlError error)) {
-            return "error('" + error.message() + "')";
+            return Serial.isNext(literal.value())
+                    ? "nextval('" + String.valueOf(error.detail()).replace("'", "''") + "'::regclass)"
+                    : "error('" + error.message() + "')";
         }
         if (literal.type().kind() == TypeKind.BOOLEAN) {
             return Boolean.toString(literal.value().word() != 0);

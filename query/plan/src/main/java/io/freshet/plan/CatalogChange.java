@@ -38,9 +38,11 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     /**
      * Decides the DDL that fenced a table at this {@link TableDef#generation}, and fails if that has been decided. With
      * the DDL's changes it commits them. On its own it aborts them.
+     *
+     * @param joint the number under which the source holds rows that commit with the DDL, if it does
      */
     @Tag(19)
-    record PassFence(long table, int generation) implements Step {}
+    record PassFence(long table, int generation, @Nullable Long joint) implements Step {}
 
     /**
      * Makes these a PostgreSQL source's tables. The views that they no longer suit get new definitions, and are frozen

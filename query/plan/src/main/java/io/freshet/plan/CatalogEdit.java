@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
 import io.freshet.plan.access.Revocation;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
@@ -255,7 +256,7 @@ final class CatalogEdit {
                 refuseIfAny(next.readersOf(current, place), describe(current, place));
             }
         }
-        next.add(table.atGeneration(current.generation()));
+        next.add(table.atGeneration(current.generation()).with(current.notes()));
         raiseVersion(table.id());
         changed.add(table.id());
     }
@@ -271,7 +272,8 @@ final class CatalogEdit {
         if (table.generation() != fence.generation()) {
             throw changedMeanwhile("table " + table.qualifiedName());
         }
-        next.add(table.atGeneration(table.generation() + 2));
+        TableNotes notes = fence.joint() == null ? table.notes() : table.notes().withJoint(fence.joint(), Datum.NULL);
+        next.add(table.atGeneration(table.generation() + 2).with(notes));
     }
 
     private void create(ViewDef view) {

@@ -35,9 +35,11 @@ public record TableDef(
         List<Integer> dropped,
         @Nullable Upstream upstream,
         @Nullable Integer generation,
-        @Nullable String keyName) {
+        @Nullable String keyName,
+        @Nullable TableNotes notes) {
     public TableDef {
         generation = Objects.requireNonNullElse(generation, 0);
+        notes = Objects.requireNonNullElse(notes, TableNotes.NONE);
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
         backfill = List.copyOf(backfill);
@@ -54,7 +56,7 @@ public record TableDef(
             List<Datum> backfill,
             List<Integer> dropped,
             @Nullable Upstream upstream) {
-        this(id, source, name, columns, primaryKey, backfill, dropped, upstream, 0, null);
+        this(id, source, name, columns, primaryKey, backfill, dropped, upstream, 0, null, null);
     }
 
     /** A table that has never been altered. */
@@ -85,7 +87,8 @@ public record TableDef(
     }
 
     public TableDef withKeyName(@Nullable String constraint) {
-        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, generation, constraint);
+        return new TableDef(
+                id, source, name, columns, primaryKey, backfill, dropped, upstream, generation, constraint, notes);
     }
 
     public List<SqlType> types() {
@@ -102,8 +105,18 @@ public record TableDef(
         return Objects.requireNonNull(generation);
     }
 
+    @Override
+    public TableNotes notes() {
+        return Objects.requireNonNull(notes);
+    }
+
+    public TableDef with(TableNotes other) {
+        return new TableDef(
+                id, source, name, columns, primaryKey, backfill, dropped, upstream, generation, keyName, other);
+    }
+
     public TableDef atGeneration(int other) {
-        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, other, keyName);
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, other, keyName, notes);
     }
 
     /** The table as its source keeps it while DDL that started from this definition is undecided. */
@@ -161,7 +174,8 @@ public record TableDef(
     }
 
     public TableDef with(Upstream other) {
-        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, other, generation, keyName);
+        return new TableDef(
+                id, source, name, columns, primaryKey, backfill, dropped, other, generation, keyName, notes);
     }
 
     /** The places of the columns that have not been dropped. */
@@ -206,7 +220,8 @@ public record TableDef(
                 dropped,
                 upstream,
                 generation,
-                keyName);
+                keyName,
+                notes);
     }
 
     public TableDef withoutColumn(int place) {
@@ -218,7 +233,17 @@ public record TableDef(
                         "........pg.dropped." + (place + 1) + "........",
                         columns.get(place).type()));
         return new TableDef(
-                id, source, name, next, primaryKey, backfill, append(dropped, place), upstream, generation, keyName);
+                id,
+                source,
+                name,
+                next,
+                primaryKey,
+                backfill,
+                append(dropped, place),
+                upstream,
+                generation,
+                keyName,
+                notes);
     }
 
     /** Whether this is that revision, or was made from it. */

@@ -47,7 +47,7 @@ final class DroppedTables {
         if (table != null && table.generation() > fenced.generation()) {
             probe.announce(table);
         } else if (table != null) {
-            desk.change(List.of(new CatalogChange.PassFence(table.id(), table.generation())), () -> {});
+            desk.change(List.of(new CatalogChange.PassFence(table.id(), table.generation(), null)), () -> {});
         } else if (fenced.isTentative() && state.unfreedTables().containsKey(fenced.id())) {
             free(probe, fenced.id());
         } else if (fenced.isTentative()) {

@@ -77,7 +77,8 @@ final class StatementSlots {
             case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table(), load.restored());
             case Operation.Drop drop -> new WriterProtocol.DropTemplate(drop.table());
             case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table());
-            case Operation.Fence fence -> new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty());
+            case Operation.Fence fence ->
+                new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty(), fence.joint());
         };
     }
 

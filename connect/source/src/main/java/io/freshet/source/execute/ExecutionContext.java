@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
 import io.freshet.source.state.Database;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param database with the changes of every transaction that has been proposed
  * @param definitions the latest that the source knows of each table, by its id
+ * @param lastNumbers the last serial number that each has used up
  * @param maxTransactionBytes the most that one transaction may write
  */
 public record ExecutionContext(
         Database database,
         LongFunction<@Nullable TableDef> definitions,
+        LongUnaryOperator lastNumbers,
         RecentWrites recentWrites,
         IndexAdvisor advisor,
         ReturnedRows returned,

@@ -44,7 +44,7 @@ final class NewRows implements Execution {
                     built[0]++;
                     return next;
                 },
-                inputs.work().shape()::check,
+                checkOf(inputs.work(), false),
                 store);
     }
 
@@ -62,8 +62,18 @@ final class NewRows implements Execution {
                     }
                     return rows.next() ? Slice.of(rows) : null;
                 },
-                restored ? UnaryOperator.identity() : inputs.work().shape()::check,
+                checkOf(inputs.work(), restored),
                 insertInto(inputs));
+    }
+
+    private static UnaryOperator<Slice> checkOf(TableWork work, boolean restored) {
+        TableShape shape = work.shape();
+        if (shape.hasSerialKey()) {
+            return restored
+                    ? work.numbering()::pass
+                    : row -> shape.check(work.numbering().number(row));
+        }
+        return restored ? UnaryOperator.identity() : shape::check;
     }
 
     /** Each key of a big load misses the cache, and many misses at once take little longer than one. */

@@ -47,6 +47,7 @@ public final class Rehearsal {
         ExecutionContext context = new ExecutionContext(
                 database,
                 _ -> null,
+                _ -> 0,
                 new RecentWrites(),
                 new IndexAdvisor(_ -> {}),
                 new ReturnedRows(Long.MAX_VALUE),

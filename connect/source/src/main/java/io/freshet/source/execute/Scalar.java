@@ -2,6 +2,7 @@ package io.freshet.source.execute;
 
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 
@@ -14,7 +15,8 @@ interface Scalar {
     static Scalar compile(Expr expression) {
         return switch (expression) {
             case Expr.Param parameter -> bindings -> bindings.parameters().get(parameter.index());
-            case Expr.Literal literal when !(literal.value() instanceof Datum.Failure) -> _ -> literal.value();
+            case Expr.Literal literal
+            when !(literal.value() instanceof Datum.Failure) || Serial.isDefault(literal) -> _ -> literal.value();
             default -> Evaluator.compile(expression)::value;
         };
     }

@@ -1,14 +1,17 @@
 package io.freshet.source.execute;
 
 import io.freshet.core.SqlError;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.TableNotes;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +165,9 @@ public final class Statement {
         if (unlessEmpty != null && !inputs.work().isEmpty()) {
             throw unlessEmpty.toException();
         }
-        inputs.work().setFence(fence.table());
+        inputs.work()
+                .setFence(fence.table()
+                        .with(TableNotes.NONE.withJoint(Objects.requireNonNullElse(fence.joint(), 0L), Datum.NULL)));
         return _ -> true;
     }
 

@@ -7,6 +7,7 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
@@ -22,10 +23,12 @@ final class TableShape {
     private final TableDef definition;
     private final KeyEncoder primaryKey;
     private final boolean[] notNull;
+    private final boolean hasSerialKey;
 
     TableShape(TableDef definition) {
         this.definition = definition;
         this.primaryKey = KeyEncoder.ofPrimaryKey(definition);
+        this.hasSerialKey = definition.columns().stream().anyMatch(column -> Serial.isDefault(column.defaultValue()));
         this.notNull = new boolean[definition.columns().size()];
         for (int column = 0; column < notNull.length; column++) {
             notNull[column] = definition.columns().get(column).notNull()
@@ -35,6 +38,10 @@ final class TableShape {
 
     TableDef definition() {
         return definition;
+    }
+
+    boolean hasSerialKey() {
+        return hasSerialKey;
     }
 
     int width() {

@@ -26,6 +26,7 @@ final class TableWork {
     private final @Nullable UsedColumns used;
 
     private @Nullable TableDef fence;
+    private @Nullable Numbering numbering;
     private boolean drops;
     private Overlay overlay = new Overlay(false);
     private TableShape shape;
@@ -116,7 +117,7 @@ final class TableWork {
         return null;
     }
 
-    /** The definition at which the commit fences the table, if it does. */
+    /** The definition at which the commit fences the table, if it does, with the number of a joint transaction. */
     @Nullable
     TableDef fence() {
         return fence;
@@ -124,6 +125,13 @@ final class TableWork {
 
     void setFence(TableDef definition) {
         fence = definition;
+    }
+
+    Numbering numbering() {
+        if (numbering == null) {
+            numbering = new Numbering(this);
+        }
+        return numbering;
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {

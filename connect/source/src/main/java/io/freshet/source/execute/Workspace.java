@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read and written so far. It stays valid only while no other commit touches any of that. */
@@ -106,11 +107,13 @@ public final class Workspace {
         return observed;
     }
 
-    /** Visits the definition of each table that was written. */
-    public void forEachWrittenTable(Consumer<TableDef> visitor) {
+    /** Visits the definition of each table that was written, with the last serial number that it got, or 0. */
+    public void forEachWrittenTable(ObjLongConsumer<TableDef> visitor) {
         for (TableWork work : tables) {
             if (work.loggedRows() > 0) {
-                visitor.accept(work.shape().definition());
+                visitor.accept(
+                        work.shape().definition(),
+                        work.shape().hasSerialKey() ? work.numbering().last() : 0);
             }
         }
     }

@@ -100,7 +100,7 @@ final class BigCommit {
         } else if (proposed > 0) {
             seal();
         } else {
-            committer.commitNothing(submission, job);
+            committer.commitNothing(submission, job, job.workspace().fences());
             onEnded.run();
         }
     }
@@ -137,7 +137,7 @@ final class BigCommit {
 
     private void seal() {
         sealing = true;
-        committer.raiseFences(job.workspace(), () -> {});
+        committer.raiseFences(job.workspace().fences(), () -> {});
         List<TransactionResult.Effect> effects = job.effects();
         proposer.seal(
                 new LogEntry.Seal(context.database().firstPiece(), List.of(submission.receipt(effects))),

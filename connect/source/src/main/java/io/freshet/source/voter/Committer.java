@@ -2,9 +2,12 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.TableNotes;
 import io.freshet.runtime.Env;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.ExecutionContext;
@@ -14,7 +17,11 @@ import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Table;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ends jobs: commits those that are small enough for one entry, and answers each as soon as it may be answered. */
@@ -88,7 +95,8 @@ final class Committer {
 
     /** Commits a small workspace and answers, unless the guard objects. Then it does nothing, and returns false. */
     boolean commit(Submission submission, Job job, Guard guard) {
-        for (TableDef table : job.workspace().fences()) {
+        List<TableDef> fences = job.workspace().fences();
+        for (TableDef table : fences) {
             if (!guard.allowsFence(table)) {
                 return false;
             }
@@ -97,18 +105,74 @@ final class Committer {
         for (NetChanges net = job.workspace().changes(); net.hasMore(); ) {
             net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
         }
+        if (changes.length() > 0) {
+            if (!guard.allows(submission, changes)) {
+                return false;
+            }
+            defineTables(job.workspace());
+        }
+        fences.replaceAll(this::withHeldRows);
         if (changes.length() == 0) {
-            commitNothing(submission, job);
+            commitNothing(submission, job, fences);
             return true;
         }
-        if (!guard.allows(submission, changes)) {
-            return false;
-        }
-        defineTables(job.workspace());
-        raiseFences(job.workspace(), () -> {});
+        raiseFences(fences, () -> {});
         new Changes(changes.data(), 0, changes.length()).forEach(this::write);
         answerCommitted(submission, job, proposer.append(changes, submission.receipt(job.effects())));
         return true;
+    }
+
+    /** Takes a table's changes out of the commit, if its fence is to hold them. */
+    private TableDef withHeldRows(TableDef fence) {
+        if (!isJoint(fence)) {
+            return fence;
+        }
+        Changes all = Changes.of(changes.toBytes());
+        RowBuilder held = new RowBuilder();
+        changes.clear();
+        all.forEach((table, key, oldRow, newRow) ->
+                Changes.append(table == fence.id() ? held : changes, table, key, oldRow, newRow));
+        return fence.with(fence.notes().withJoint(fence.notes().joint(), Datum.of(held.toBytes())));
+    }
+
+    private static boolean isJoint(TableDef fence) {
+        return fence.notes().joint() != 0;
+    }
+
+    /** Takes a table's definition from the catalog. If that has committed a joint transaction, its rows of every table land first, as one. */
+    void learn(TableDef table) {
+        long joint = table.notes().joint();
+        if (definitions.decides(table) && definitions.notes(table.id()).joint() == joint) {
+            RowBuilder landing = new RowBuilder();
+            for (Table each : context.database().tables()) {
+                TableNotes notes = definitions.notes(each.id());
+                if (notes.joint() == joint && !each.isRetired()) {
+                    Changes.of(notes.held().bytes())
+                            .forEach((id, key, oldRow, newRow) -> Changes.append(landing, id, key, oldRow, newRow));
+                }
+            }
+            land(landing);
+        }
+        definitions.learn(table);
+    }
+
+    /** Nothing else can have changed these rows, so they have either all landed, with the news of another table, or none has. */
+    private void land(RowBuilder held) {
+        Map<Map.Entry<Long, Slice>, Optional<Slice>> outcome = new LinkedHashMap<>();
+        Changes.of(held.toBytes())
+                .forEach((table, key, _, row) -> outcome.put(Map.entry(table, key), Optional.ofNullable(row)));
+        RowBuilder landing = new RowBuilder();
+        outcome.forEach((place, row) -> {
+            Slice present = context.database().table(place.getKey()).get(place.getValue());
+            if (!Objects.equals(present, row.orElse(null))) {
+                Changes.append(landing, place.getKey(), place.getValue(), present, row.orElse(null));
+            }
+        });
+        if (landing.length() > 0) {
+            Changes.of(landing.toBytes()).forEach(this::write);
+            proposer.append(landing, null);
+            proposer.whenAcknowledged(() -> {});
+        }
     }
 
     /** Asks whether a commit may take its place now. It is the caller's last step before it gives it one. */
@@ -117,13 +181,13 @@ final class Committer {
     }
 
     /** Ends a transaction that changed nothing. It needs an entry only if it fences a table, or its fate may be asked for. */
-    void commitNothing(Submission submission, Job job) {
+    void commitNothing(Submission submission, Job job, List<TableDef> fences) {
         TransactionId known = submission.run().known();
         Runnable answer = () -> answerCommitted(submission, job, TransactionResult.NO_POSITION);
         if (known == null) {
-            raiseFences(job.workspace(), answer);
+            raiseFences(fences, answer);
         } else {
-            raiseFences(job.workspace(), () -> {});
+            raiseFences(fences, () -> {});
             clearance.log(known, new LogEntry.EmptyCommit(submission.receipt(job.effects())), answer);
         }
     }
@@ -148,14 +212,18 @@ final class Committer {
         return capacity.diskRefusalOf(workspace);
     }
 
-    /** Logs the definitions of the tables that the workspace is the first to write. */
+    /** Logs the definitions of the tables that the workspace is the first to write, and uses up its serial numbers. */
     void defineTables(Workspace workspace) {
-        workspace.forEachWrittenTable(definitions::learn);
+        workspace.forEachWrittenTable((table, lastNumber) -> {
+            learn(table);
+            if (lastNumber > 0) {
+                definitions.useNumbers(table.id(), lastNumber);
+            }
+        });
     }
 
-    /** Logs the workspace's fences, in the turn in which its commit gets its place, and calls back when they are committed. */
-    void raiseFences(Workspace workspace, Runnable then) {
-        List<TableDef> fences = workspace.fences();
+    /** Logs a workspace's fences, in the turn in which its commit gets its place, and calls back when they are committed. */
+    void raiseFences(List<TableDef> fences, Runnable then) {
         for (int i = 0; i < fences.size(); i++) {
             definitions.fence(fences.get(i), i == fences.size() - 1 ? then : () -> {});
         }
@@ -168,7 +236,23 @@ final class Committer {
         SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
         // A source that is only read gets no commit, so a read's answer must vouch for the earlier ones too.
         boolean vouches = submission.commitsWrites() || submission.reads();
-        return error == null ? job.workspace().refusalAfterDdl(vouches) : error;
+        error = error == null ? job.workspace().refusalAfterDdl(vouches) : error;
+        return error == null ? refusalOfFences(job.workspace()) : error;
+    }
+
+    private @Nullable SqlError refusalOfFences(Workspace workspace) {
+        for (TableDef fence : workspace.fences()) {
+            long holder = definitions.notes(fence.id()).joint();
+            if (holder != 0 && holder != fence.notes().joint()) {
+                return Job.CONFLICT;
+            } else if (isJoint(fence) && !workspace.isSmall()) {
+                return new SqlError(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "a transaction that changes both the catalog and an older table can write only a few rows",
+                        "Write them in a transaction of their own.");
+            }
+        }
+        return null;
     }
 
     private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {

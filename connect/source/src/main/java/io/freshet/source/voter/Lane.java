@@ -136,13 +136,17 @@ final class Lane implements Committer.Guard {
     /** Nothing checks a job again once it has started, so one that commits goes ahead of a fence on any of its tables. */
     @Override
     public boolean allowsFence(TableDef table) {
-        return !isCommitting(table.id());
+        // Held rows land without asking, so no job may still be reading their table.
+        return table.notes().joint() == 0 ? !isCommitting(table.id()) : !isUsing(table.id());
     }
 
     /** Whether the running job commits a transaction that uses this table. */
     boolean isCommitting(long table) {
+        return current != null && current.submission.commitsWrites() && isUsing(table);
+    }
+
+    private boolean isUsing(long table) {
         return current != null
-                && current.submission.commitsWrites()
                 && (current.submission.uses(table) || current.job.workspace().uses(table));
     }
 

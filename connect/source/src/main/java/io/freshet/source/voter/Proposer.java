@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers transactions into entries and proposes them, in numbered rounds. A round proves that this node still led after
@@ -75,14 +76,16 @@ final class Proposer {
     }
 
     /** Gives the next position to a transaction whose changes the caller has made in the tables. */
-    long append(RowBuilder transaction, Receipt receipt) {
+    long append(RowBuilder transaction, @Nullable Receipt receipt) {
         // One that comes while another is unanswered is not that one's client's.
         ticks.note(ends.isEmpty() && uncommitted.isEmpty() ? 0 : head + 1);
         changes.addEncoded(transaction.data(), 0, transaction.length());
         ends.add(changes.length());
-        receipts.add(receipt);
+        if (receipt != null) {
+            receipts.add(receipt);
+            receiptBytes += Receipt.byteSize(receipt.effects());
+        }
         head++;
-        receiptBytes += Receipt.byteSize(receipt.effects());
         if (changes.length() + receiptBytes >= MAX_BATCH_BYTES) {
             flush();
         }

@@ -93,6 +93,7 @@ final class Scheduler {
         this.context = new ExecutionContext(
                 database,
                 definitions::latest,
+                definitions::lastNumber,
                 recentWrites,
                 advisor,
                 new ReturnedRows(maxTransactionBytes),
@@ -133,7 +134,10 @@ final class Scheduler {
 
     /** Takes a table's definition from the catalog, which lifts any fence of an earlier generation. */
     void learn(TableDef table) {
-        definitions.learn(table);
+        // Held rows need a position. The controller is asked until the fence is gone.
+        if (!definitions.decides(table) || (continuity.takesRequests() && !lane.isSealing())) {
+            committer.learn(table);
+        }
     }
 
     /** See {@link Fences#watch}. */
@@ -337,7 +341,7 @@ final class Scheduler {
         for (Job.Call call : submission.calls()) {
             TableDef announced = call.statement().announced();
             if (announced != null) {
-                definitions.learn(announced);
+                committer.learn(announced);
             } else if (call.statement().isDiscard()) {
                 free(call.statement().tableId(), () -> {});
             } else if (call.statement().isDrop()) {

@@ -154,7 +154,10 @@ public final class WriterProtocol {
     public record AlterTemplate(TableDef table) implements Template {}
 
     @Tag(6)
-    public record FenceTemplate(TableDef table, @Nullable SqlError unlessEmpty) implements Template {}
+    public record FenceTemplate(
+            TableDef table,
+            @Nullable SqlError unlessEmpty,
+            @Nullable Long joint) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply extends LeaderWriter.Reply {}

@@ -1,13 +1,16 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.function.Identifiers;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
@@ -27,11 +30,26 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Binds CREATE TABLE and CREATE MATERIALIZED VIEW to changes of the catalog. */
 final class DefinitionBinder {
+    private static final Map<String, SqlType> SERIAL_TYPES = Map.of(
+            "smallserial",
+            SqlType.INT2,
+            "serial2",
+            SqlType.INT2,
+            "serial",
+            SqlType.INT4,
+            "serial4",
+            SqlType.INT4,
+            "bigserial",
+            SqlType.INT8,
+            "serial8",
+            SqlType.INT8);
+
     private final Context context;
     private final Catalog catalog;
     private final Names lookup;
@@ -61,7 +79,11 @@ final class DefinitionBinder {
         Relations.requireDistinct(names);
         List<String> key = primaryKey(create, names);
         context.storeIn("a default");
-        List<ColumnDef> columns = Lists.map(create.columns(), column -> column(column, key.contains(column.name())));
+        List<ColumnDef> columns = Lists.map(
+                create.columns(),
+                column -> isSerial(column) && key.equals(List.of(column.name()))
+                        ? serialKey(name, column)
+                        : column(column, key.contains(column.name())));
         TableDef table = new TableDef(newId(), source, name.name(), columns, Lists.map(key, names::indexOf));
         TableDef keyed = create.primaryKeys().isEmpty()
                 ? table.awaitingKey()
@@ -92,7 +114,28 @@ final class DefinitionBinder {
         return key;
     }
 
+    private static boolean isSerial(Statement.Column column) {
+        return SERIAL_TYPES.containsKey(column.type().name())
+                && !column.type().array()
+                && column.type().modifiers().isEmpty();
+    }
+
+    private static ColumnDef serialKey(QualifiedName table, Statement.Column column) {
+        if (column.defaultValue() != null || column.collation() != null) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "serial column \"" + column.name() + "\" can't have a default or a collation");
+        }
+        SqlType type = Check.notNull(SERIAL_TYPES.get(column.type().name()), "a serial type");
+        String sequence = Identifiers.quote(table.schema()) + "."
+                + Identifiers.quote(table.name() + "_" + column.name() + "_seq");
+        return new ColumnDef(column.name(), type, true, Serial.next(sequence, type));
+    }
+
     ColumnDef column(Statement.Column column, boolean inKey) {
+        if (isSerial(column)) {
+            throw SqlException.unsupported("a serial column that is not its table's whole primary key");
+        }
         SqlType type = column.type().resolve();
         if (column.collation() != null) {
             SqlType collated =

@@ -3,6 +3,8 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.Serial;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
@@ -43,13 +45,28 @@ final class InsertBinder {
         List<List<Expr>> rows = rows(values.rows());
         int width = values.rows().getFirst().size();
         if (rows.stream().flatMap(List::stream).anyMatch(context.subqueries::occurIn)) {
-            Selection written = new QueryBinder(context).inOrder(rows, table.types());
-            return finish(written, List.of(written.values()), width);
+            return finishAsQuery(rows, width);
         }
         if (insert.onConflict() == null && insert.returning().isEmpty()) {
             return new Bound.Modify(List.of(new Write.Insert(table, rows, targets.subList(0, width))), List.of());
         }
         return finish(null, rows, width);
+    }
+
+    /** Serial numbers are the source's to give, so they stay out of the query. */
+    private Bound finishAsQuery(List<List<Expr>> rows, int width) {
+        int key = table.primaryKey().isEmpty() ? 0 : table.primaryKey().getFirst();
+        Expr first = rows.getFirst().get(key);
+        boolean numbered = rows.stream().allMatch(row -> Serial.isDefault(row.get(key)));
+        if (numbered) {
+            rows.forEach(row -> row.set(key, Exprs.nullOf(first.type())));
+        }
+        Selection written = new QueryBinder(context).inOrder(rows, table.types());
+        List<Expr> values = new ArrayList<>(written.values());
+        if (numbered) {
+            values.set(key, first);
+        }
+        return finish(written, List.of(values), width);
     }
 
     /** Adds ON CONFLICT and RETURNING. If there is a query, the one row is computed for each of its rows. */

@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.Serial;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ final class RowInputs {
 
     /** A value that is computed before the write, from the row as the query saw it. */
     Expr before(Expr value) {
-        if (!perRow) {
+        if (!perRow || Serial.isDefault(value)) {
             return atSource(value);
         }
         supplied.add(value);

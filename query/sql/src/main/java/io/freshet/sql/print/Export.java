@@ -1,6 +1,7 @@
 package io.freshet.sql.print;
 
 import io.freshet.expr.ExprText;
+import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.plan.Catalog;
@@ -218,6 +219,10 @@ public final class Export {
 
     private static String column(ColumnDef column) {
         SqlType type = column.type();
+        if (Serial.isDefault(column.defaultValue())) {
+            return Identifiers.quote(column.name()) + " "
+                    + type.kind().catalogName().replace("int", "serial");
+        }
         return Identifiers.quote(column.name()) + " " + type
                 + (type.scalar().collated() == null
                         ? ""

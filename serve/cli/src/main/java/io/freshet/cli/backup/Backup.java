@@ -11,9 +11,13 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.TableDef;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
+import io.freshet.source.Operation;
+import io.freshet.source.SourceWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a backup of a running cluster. */
@@ -54,7 +59,7 @@ public final class Backup {
     private static Summary write(LocalCluster cluster, Admin admin, BackupFolder backup) throws IOException {
         ClusterConfig config = admin.config();
         config.save(backup.configFile());
-        Manifest manifest = findMoment(admin.controller());
+        Manifest manifest = findMoment(admin);
         long rows = 0;
         for (String source : config.sources()) {
             rows += dump(admin, source, manifest, backup);
@@ -81,10 +86,14 @@ public final class Backup {
     }
 
     /** A moment of every built-in source, and the catalog as it was then. */
-    private static Manifest findMoment(ControllerClient controller) {
+    private static Manifest findMoment(Admin admin) {
+        ControllerClient controller = admin.controller();
         String obstacle = "";
         for (int i = 0; i < ATTEMPTS; i++) {
             Catalog catalog = controller.refreshCatalog().join();
+            catalog.tables().stream()
+                    .filter(table -> table.notes().joint() != 0)
+                    .forEach(table -> land(admin.env(), table));
             Moment moment = controller.takeMoment().join();
             List<String> builtIn = catalog.sources().stream()
                     .filter(source -> catalog.followed(source).isEmpty())
@@ -98,6 +107,14 @@ public final class Backup {
             obstacle = silent.isEmpty() ? "the catalog keeps changing" : "no answer from " + String.join(", ", silent);
         }
         throw new CommandException("found no moment to back up: " + obstacle);
+    }
+
+    /** Its source may still hold rows that were committed with the catalog. */
+    private static void land(Env env, TableDef table) {
+        boolean told = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, table.source()), env)
+                .thenComposeAsync(writer -> writer.tell(new Operation.Alter(table)), env)
+                .join();
+        require(told, "found no moment to back up: no answer from " + table.source());
     }
 
     private static long dump(Admin admin, String source, Manifest manifest, BackupFolder backup) throws IOException {

@@ -60,6 +60,7 @@ public final class Cluster {
     private record RowCounts(Map<Long, Long> byTable, long nanos) {}
 
     private final Env env;
+    private final JointCommits jointCommits = new JointCommits();
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Meters meters;
@@ -283,6 +284,10 @@ public final class Cluster {
                                             ? Futures.stop()
                                             : Futures.againAfter(job.sleep(HEAD_PERIOD)));
         });
+    }
+
+    public JointCommits jointCommits() {
+        return jointCommits;
     }
 
     public void requireSource(String source) {

@@ -9,6 +9,8 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
@@ -214,8 +216,9 @@ public final class CopyLoader {
 
     private Datum defaultValue(Target target) {
         if (target.defaultValue == null) {
-            target.defaultValue =
-                    Evaluator.compile(target.column.defaultOrNull(zone)).value(bindings);
+            target.defaultValue = target.column.defaultValue() instanceof Expr.Literal next && Serial.isDefault(next)
+                    ? next.value()
+                    : Evaluator.compile(target.column.defaultOrNull(zone)).value(bindings);
         }
         return target.defaultValue;
     }

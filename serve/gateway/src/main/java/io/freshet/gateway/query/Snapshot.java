@@ -5,6 +5,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
@@ -14,6 +15,7 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.source.Operation;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -235,11 +237,31 @@ public final class Snapshot implements AutoCloseable {
     }
 
     private CompletableFuture<Pinned> takeNow(Job job) {
-        return job.await(cluster.controller().takeNamedMoment()).thenApply(named -> {
+        Map<Long, Long> landed = cluster.jointCommits().landed();
+        return job.await(cluster.controller().takeNamedMoment()).thenCompose(named -> {
+            List<TableDef> inDoubt = cluster.jointCommits()
+                    .inDoubt(named.catalog(), named.moment().frontier(), landed);
+            if (!inDoubt.isEmpty()) {
+                return Futures.all(
+                                inDoubt.stream().map(table -> land(job, table)).toList())
+                        .thenCompose(_ -> takeNow(job));
+            }
             Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog());
             pinned = taken;
-            return taken;
+            return CompletableFuture.completedFuture(taken);
         });
+    }
+
+    /** A moment that has a transaction's DDL must have its rows. */
+    private CompletableFuture<Done> land(Job job, TableDef table) {
+        return job.await(cluster.writer(table.source()).tell(new Operation.Alter(table)))
+                .thenCompose(told -> {
+                    if (!told) {
+                        return job.sleep(RETRY_DELAY);
+                    }
+                    cluster.jointCommits().noteLanded(table);
+                    return Futures.done();
+                });
     }
 
     @Override

@@ -10,8 +10,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
-import io.freshet.source.SourceWriter;
-import io.freshet.source.TransactionResult;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the sources must check and hear when a transaction that alters or drops tables commits. */
 final class AlteredTables {
-    /** A slow failover makes a commit lapse, and news is safe to repeat. */
-    private static final int TELLING_ATTEMPTS = 2;
-
     private final Cluster cluster;
     private final Map<Long, Alteration> byTable = new LinkedHashMap<>();
 
@@ -73,6 +68,10 @@ final class AlteredTables {
                 before.id(),
                 new Alteration(before, after, isNew),
                 (first, _) -> new Alteration(first.before, after, isNew));
+    }
+
+    boolean has(long table) {
+        return byTable.containsKey(table);
     }
 
     /** What must commit at the sources before the catalog changes, for tables as the committed catalog has them. */
@@ -149,18 +148,7 @@ final class AlteredTables {
      * controller tells the source of a fence's outcome instead.
      */
     private CompletableFuture<Done> tell(Job job, String source, Operation news) {
-        CompletableFuture<Done> told = new CompletableFuture<>();
-        tell(cluster.writer(source), news, TELLING_ATTEMPTS, told);
-        return Futures.attempt(() -> job.await(told)).exceptionally(_ -> Done.DONE);
-    }
-
-    private static void tell(SourceWriter source, Operation news, int attempts, CompletableFuture<Done> told) {
-        source.begin().commit(List.of(news), result -> {
-            if (attempts > 1 && result instanceof TransactionResult.Failed) {
-                tell(source, news, attempts - 1, told);
-            } else {
-                told.complete(Done.DONE);
-            }
-        });
+        CompletableFuture<Boolean> told = cluster.writer(source).tell(news);
+        return Futures.attempt(() -> job.await(told)).handle((_, _) -> Done.DONE);
     }
 }

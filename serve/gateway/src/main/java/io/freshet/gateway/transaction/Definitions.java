@@ -42,6 +42,9 @@ public final class Definitions {
     private final List<Long> droppedViews = new ArrayList<>();
     private List<Operation.Fence> fences = List.of();
 
+    /** Whether the source has heard of the commit, for each table whose fence held rows. */
+    private CompletableFuture<List<Boolean>> landed = CompletableFuture.completedFuture(List.of());
+
     /** The new tables that may have rows at their source before the catalog has them. */
     private List<TableDef> filled = List.of();
 
@@ -205,6 +208,12 @@ public final class Definitions {
         };
     }
 
+    void check(JointWrites written) {
+        written.check(visible, altered);
+        written.check(overlaid, altered);
+        written.check(base, altered);
+    }
+
     /** Whether the transaction itself made the table with this id. */
     boolean created(long id) {
         return changes.stream()
@@ -230,7 +239,7 @@ public final class Definitions {
      * Adds fences to the transaction's work at the sources, which commits before the catalog does. From then on nobody
      * uses those tables until the DDL is decided, so what the transaction read of them still holds when it commits.
      */
-    CompletableFuture<Done> prepare(Job job, SourceWork sources) {
+    CompletableFuture<Done> prepare(Job job, SourceWork sources, JointWrites written) {
         if (catalog().tables().stream().anyMatch(TableDef::awaitsKey)) {
             throw TableDef.withoutKey();
         }
@@ -243,7 +252,14 @@ public final class Definitions {
                         ? Stream.of(table)
                         : Stream.empty())
                 .toList();
-        fences = altered.fences(base);
+        check(written);
+        fences = new ArrayList<>(altered.fences(base));
+        if (!written.tables().isEmpty()) {
+            List<Long> read = new ArrayList<>(sources.readAtTarget());
+            fences.forEach(fence -> read.remove(Long.valueOf(fence.table().id())));
+            written.fences(base, read, cluster.env().random().nextLong(1, Long.MAX_VALUE))
+                    .forEach(fences::add);
+        }
         Map<String, List<Operation>> bySource = new TreeMap<>();
         for (Operation.Fence fence : fences) {
             bySource.computeIfAbsent(fence.table().source(), _ -> new ArrayList<>())
@@ -256,7 +272,7 @@ public final class Definitions {
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
         List<CatalogChange> guarded = new ArrayList<>();
         fences.forEach(fence -> guarded.add(
-                new CatalogChange.PassFence(fence.table().id(), fence.table().generation())));
+                new CatalogChange.PassFence(fence.table().id(), fence.table().generation(), fence.joint())));
         guarded.addAll(changes);
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
@@ -264,15 +280,54 @@ public final class Definitions {
         return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id, warnings))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
-                                : altered.discard(job, filled))
+                                : undo(job))
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
-                .thenCompose(changed -> altered.announce(job, changed, filled))
+                .thenCompose(changed -> {
+                    landed = Futures.all(fences.stream()
+                            .filter(fence -> fence.joint() != null)
+                            .flatMap(fence -> changed.table(fence.table().id()).stream())
+                            .map(table -> cluster.writer(table.source()).tell(new Operation.Alter(table)))
+                            .toList());
+                    return altered.announce(job, changed, filled);
+                })
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(
                         job,
                         changes.stream()
                                 .allMatch(change ->
                                         change instanceof Premise || change instanceof CatalogChange.ReplaceView)));
+    }
+
+    /** Left to the source, each fence would keep others waiting for seconds. */
+    private CompletableFuture<?> undo(Job job) {
+        for (Operation.Fence fence : fences) {
+            TableDef table = fence.table();
+            List<CatalogChange> abort = List.of(new CatalogChange.PassFence(table.id(), table.generation(), null));
+            var _ = cluster.catalogWriter()
+                    .commit(abort, null)
+                    .version()
+                    .exceptionally(_ -> 0L)
+                    .thenCompose(_ -> cluster.controller().refreshCatalog())
+                    .thenAcceptAsync(
+                            latest -> latest.table(table.id()).ifPresent(decided -> {
+                                var _ = cluster.writer(table.source()).tell(new Operation.Alter(decided));
+                            }),
+                            cluster.env());
+        }
+        return altered.discard(job, filled);
+    }
+
+    /** After the commit of a joint transaction, gives a position that has its rows. */
+    CompletableFuture<Long> land(Job job, String source) {
+        return Futures.attempt(() -> job.await(landed))
+                .thenCompose(told ->
+                        cluster.summary(job, source).thenApply(summary -> summary.filter(_ -> !told.contains(false))))
+                .exceptionally(_ -> Optional.empty())
+                .thenApply(summary -> summary.orElseThrow(() -> new SqlException(
+                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "the transaction was committed, but source \"" + source
+                                        + "\" has yet to say at which position"))
+                        .head());
     }
 
     /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */

@@ -12,10 +12,12 @@ import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.MixedReads;
 import io.freshet.gateway.query.ReplicaReads;
+import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.TransactionResult.Effect;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,9 @@ public final class SourceWork {
 
     /** The sources at which an answer no longer holds. The transaction may read on there, but not write. */
     private final Set<String> outdated = new TreeSet<>();
+
+    /** The tables that have been read at a primary. */
+    private final List<TableDef> read = new ArrayList<>(0);
 
     private @Nullable ReplicaReads replicaReads;
     private @Nullable MixedReads mixedReads;
@@ -168,7 +173,23 @@ public final class SourceWork {
 
     CompletableFuture<List<Effect>> execute(Job job, String source, List<Operation> operations) {
         Check.that(!queue.hasQueued(), "operations would overtake queued writes");
+        for (Operation operation : operations) {
+            if (operation instanceof Operation.Read each
+                    && read.stream()
+                            .noneMatch(
+                                    table -> table.id() == each.scan().table().id())) {
+                read.add(each.scan().table());
+            }
+        }
         return call(job, source, operations, false).thenApply(SourceWork::effects);
+    }
+
+    /** The ids of the target's tables that its primary has vouched for. */
+    List<Long> readAtTarget() {
+        return read.stream()
+                .filter(table -> table.source().equals(target))
+                .map(TableDef::id)
+                .toList();
     }
 
     ReplicaReads replicaReads() {

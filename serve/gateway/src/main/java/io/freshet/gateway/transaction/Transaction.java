@@ -59,7 +59,7 @@ public final class Transaction implements ReadScope {
     private boolean endsAfterStatement;
     private boolean queried;
     private boolean pipelined;
-    private boolean wroteExistingTable;
+    private JointWrites written = JointWrites.NONE;
     private boolean watchesContested;
 
     /** The source that it last set out to write to, or that its earlier try did. */
@@ -241,10 +241,11 @@ public final class Transaction implements ReadScope {
         if (!user().mayRead(catalog(), table.id())) {
             sources.hideRowsInErrors();
         }
-        if (definitions == null) {
-            wroteExistingTable = true;
-        } else if (!definitions.created(table.id())) {
-            throw mixed();
+        if (definitions == null || !definitions.created(table.id())) {
+            written = written.plus(table.id());
+        }
+        if (definitions != null) {
+            definitions.check(written);
         }
         return sources;
     }
@@ -254,28 +255,20 @@ public final class Transaction implements ReadScope {
         if (changes.isEmpty()) {
             return List.of();
         }
-        if (wroteExistingTable) {
-            throw mixed();
-        }
         if (definitions == null) {
             definitions = new Definitions(cluster, this::warn);
         }
         // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);
-        return definitions.add(changes);
+        List<String> notices = definitions.add(changes);
+        definitions.check(written);
+        return notices;
     }
 
     private void warn(SqlError warning) {
         if (settings.wantsWarnings()) {
             Backend.report(output.buffer(), Backend.Severity.WARNING, warning, null);
         }
-    }
-
-    /** The catalog and a source can't commit as one. Rows of a new table are safe: without the table nobody sees them. */
-    private static SqlException mixed() {
-        return new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "a transaction that changes the catalog can write only to tables that it has created");
     }
 
     public User user() {
@@ -397,17 +390,17 @@ public final class Transaction implements ReadScope {
     Runnable undo() {
         Runnable undoSources = sources.undo();
         int statementsDefined = defined.size();
-        boolean hadWritten = wroteExistingTable;
+        JointWrites hadWritten = written;
         return () -> {
             undoSources.run();
-            wroteExistingTable = false;
+            written = JointWrites.NONE;
             if (defined.size() > statementsDefined) {
                 List<List<CatalogChange>> kept = List.copyOf(defined.subList(0, statementsDefined));
                 defined.clear();
                 definitions = null;
                 kept.forEach(this::define);
             }
-            wroteExistingTable = hadWritten;
+            written = hadWritten;
         };
     }
 
@@ -425,7 +418,7 @@ public final class Transaction implements ReadScope {
             sources.notePastFirstStatement();
         }
         String source = definitions == null ? sources.target() : null;
-        return (definitions == null ? Futures.done() : definitions.prepare(job, sources))
+        return (definitions == null ? Futures.done() : definitions.prepare(job, sources, written))
                 .thenCompose(_ -> sources.commit(job, !explicit, source == null ? null : id))
                 .thenCompose(position -> (source == null ? commitAtController(job) : Futures.done()).thenApply(done -> {
                     if (position != TransactionResult.NO_POSITION) {
@@ -433,6 +426,8 @@ public final class Transaction implements ReadScope {
                     }
                     return done;
                 }))
+                .thenCompose(_ ->
+                        definitions == null || written.tables().isEmpty() ? Futures.done() : land(job, definitions))
                 .whenComplete((_, failure) -> {
                     if (failure == null && (source != null || definitions != null)) {
                         job.markCommitted();
@@ -443,6 +438,14 @@ public final class Transaction implements ReadScope {
                         standing = new Standing.AtSource(source);
                     }
                 });
+    }
+
+    private CompletableFuture<Done> land(Job job, Definitions committed) {
+        String source = Check.notNull(sources.target(), "the source");
+        return committed.land(job, source).thenApply(position -> {
+            settings.recordCommit(source, position);
+            return Done.DONE;
+        });
     }
 
     private CompletableFuture<Done> commitAtController(Job job) {

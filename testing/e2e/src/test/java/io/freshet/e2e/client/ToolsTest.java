@@ -138,6 +138,11 @@ class ToolsTest {
     }
 
     @Test
+    void knexMigrates() {
+        assertSame(url -> run(Tool.NODE, "with-knex.js", url));
+    }
+
+    @Test
     void jdbcMetadata() throws Exception {
         try (Client ours = new Client(cluster.connect(2));
                 Client theirs = new Client(DriverManager.getConnection(

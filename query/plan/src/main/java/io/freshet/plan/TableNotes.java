@@ -1,0 +1,23 @@
+package io.freshet.plan;
+
+import io.freshet.expr.Datum;
+
+/**
+ * What the catalog or a built-in source notes about a table, beside its shape.
+ *
+ * @param joint the number of a transaction that changes both the catalog and rows, or 0. In the catalog it is the last that
+ *     committed, and at a source the one whose fence is up.
+ * @param held at a source, that transaction's changes of this table, as bytes; otherwise NULL
+ * @param reserved at a source, no serial number above this has been used
+ */
+public record TableNotes(long joint, Datum held, long reserved) {
+    public static final TableNotes NONE = new TableNotes(0, Datum.NULL, 0);
+
+    public TableNotes withJoint(long number, Datum changes) {
+        return new TableNotes(number, changes, reserved);
+    }
+
+    public TableNotes reserving(long upto) {
+        return new TableNotes(joint, held, upto);
+    }
+}

@@ -1,0 +1,191 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A tool records each migration in the migration's own transaction, under a serial key. */
+class MigrationRecordsSimulationTest {
+    private static final List<String> VOTERS = List.of("a-1", "a-2", "a-3");
+    private static final String COUNTS = """
+            BEGIN READ ONLY; TABLE a.total;
+            SELECT (SELECT count(*) FROM a.done) || ' ' || n || ' ' || (SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'm%') FROM a.total;
+            COMMIT""";
+
+    private Simulation sim;
+    private SqlGateways gateways;
+    private SqlClient one;
+    private SqlClient two;
+    private int sent;
+    private boolean ended;
+
+    private void start(long seed) {
+        Scenario scenario = new Scenario(seed);
+        scenario.loaded = false;
+        sim = scenario.sim;
+        gateways = new SqlGateways(scenario);
+        one = SqlClient.patient(sim, gateways, "gateway-1");
+        two = SqlClient.patient(sim, gateways, "gateway-2");
+        succeed(one, """
+                CREATE TABLE a.done (id serial PRIMARY KEY, name text);
+                CREATE TABLE a.total (id smallserial PRIMARY KEY, n int); INSERT INTO a.total (n) VALUES (0)""");
+    }
+
+    private static String migration(int number) {
+        return "UPDATE a.total SET n = n + 1; CREATE SCHEMA m%1$d; INSERT INTO a.done (name) VALUES ('m%1$d')"
+                .formatted(number);
+    }
+
+    private static String succeed(SqlClient client, String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+
+    /** Leaves a migration's rows held at their source, and its gateway cut off from the controller. */
+    private void strand() {
+        succeed(one, "BEGIN; " + migration(1));
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
+        one.query("COMMIT", _ -> {});
+        sim.runFor(ofMillis(300));
+    }
+
+    @Test
+    void rowsNeverLandIfTheCatalogHasNotHeard() {
+        start(1);
+        strand();
+        sim.node("gateway-1").kill();
+
+        assertThat(succeed(two, "SELECT n FROM a.total")).isEqualTo("0");
+        assertThat(succeed(two, COUNTS)).isEqualTo("0 0 0");
+        succeed(two, migration(2));
+        assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
+    }
+
+    @Test
+    void aMomentHasTheRowsOfItsDdlThoughTheirSourceWasNeverTold() {
+        start(1);
+        strand();
+        sim.network().heal();
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
+        sim.runFor(ofSeconds(1));
+        sim.node("gateway-1").kill();
+        VOTERS.forEach(voter -> sim.node(voter).restart());
+        sim.runFor(ofSeconds(3));
+
+        assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
+    }
+
+    @Test
+    void rowsOfSeveralTablesLandAtOnePositionWhichTheClientIsTold() {
+        start(1);
+        succeed(one, "TRUNCATE a.total; INSERT INTO a.total VALUES (1, 5), (2, 6); " + migration(1));
+        String position = succeed(one, "SHOW freshet.last_commit").substring("a:".length());
+
+        assertThat(succeed(two, "SELECT count(*) FROM freshet.changes('a', %1$s - 1, %1$s)".formatted(position)))
+                .isEqualTo("3");
+        assertThat(succeed(two, "SELECT sum(n) FROM a.total")).isEqualTo("13");
+    }
+
+    @Test
+    void serialNumbersPassTakenKeysAndAreNeverUsedAgain() {
+        start(1);
+        String ids = "; SELECT string_agg(id::text, ',' ORDER BY id) FROM a.done";
+        assertThat(succeed(one, "INSERT INTO a.done VALUES (DEFAULT), (3), (DEFAULT), (9)" + ids))
+                .isEqualTo("1,2,3,9");
+        assertThat(succeed(two, "INSERT INTO a.done (name) SELECT 'n' FROM generate_series(1, 2)" + ids))
+                .isEqualTo("1,2,3,4,5,9");
+        succeed(one, "DELETE FROM a.done");
+        assertThat(succeed(one, "INSERT INTO a.done (name) VALUES ((SELECT 'n')) RETURNING id"))
+                .isEqualTo("6");
+        succeed(one, "INSERT INTO a.done (name) SELECT 'n' FROM generate_series(1, 5000)");
+        succeed(one, "DELETE FROM a.done");
+        VOTERS.forEach(voter -> sim.node(voter).restart());
+        sim.runFor(ofSeconds(3));
+
+        assertThat(succeed(two, "INSERT INTO a.done DEFAULT VALUES RETURNING id > 5006"))
+                .isEqualTo("t");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        CREATE MATERIALIZED VIEW seen AS TABLE a.total; UPDATE a.total SET n = 1                    | 0A000
+        UPDATE a.total SET n = 1; ALTER TABLE a.total ADD x int                                     | 0A000
+        CREATE SCHEMA m1; INSERT INTO a.done (name) SELECT 'n' FROM generate_series(1, 5000)        | 54000
+        INSERT INTO a.total (n) SELECT generate_series(1, 40000)                                    | 22003
+        INSERT INTO a.done VALUES (NULL)                                                            | 23502
+        UPDATE a.total SET id = DEFAULT                                                             | 0A000
+        ALTER TABLE a.total ADD x serial                                                            | 0A000
+        """)
+    void whatIsRefusedLeavesNothing(String sql, String state) {
+        start(1);
+        assertThat(one.run(sql).state()).isEqualTo(state);
+        assertThat(succeed(two, COUNTS)).isEqualTo("0 0 0");
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("ddl.seeds", 3));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void migrationsAndTheirRecordsAgreeThroughFaults(long seed) {
+        start(seed);
+        List<SqlClient.Answer> migrations = new ArrayList<>();
+        List<SqlClient.Answer> others = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            repeat(new SqlClient(sim, gateways), MigrationRecordsSimulationTest::migration, migrations);
+        }
+        repeat(
+                new SqlClient(sim, gateways),
+                "ALTER TABLE a.total ADD x%1$d int; ALTER TABLE a.total DROP x%1$d"::formatted,
+                others);
+        repeat(new SqlClient(sim, gateways), _ -> "ALTER TABLE a.done DROP IF EXISTS x, ADD x int", others);
+        List<String> victims = List.of("a-1", "a-2", "a-3", "controller-1", "controller-2", "gateway-1", "gateway-2");
+        for (int fault = 0; fault < 10; fault++) {
+            int before = sent;
+            sim.runUntil(() -> sent > before);
+            sim.runFor(ofMillis(sim.random().nextInt(25)));
+            String victim = victims.get(sim.random().nextInt(victims.size()));
+            if (sim.random().nextBoolean()) {
+                sim.node(victim).restart();
+            } else {
+                sim.network().isolate(victim);
+            }
+            sim.runFor(ofMillis(sim.random().nextInt(3000)));
+            sim.network().heal();
+            sim.runFor(ofMillis(sim.random().nextInt(1500)));
+        }
+        ended = true;
+        sim.runFor(ofSeconds(20));
+
+        String names = gateways.run("SELECT string_agg(name, ',' ORDER BY name) FROM a.done");
+        assertThat(
+                        gateways.run(
+                                "SELECT string_agg(nspname::text, ',' ORDER BY nspname) FROM pg_namespace WHERE nspname LIKE 'm%'"))
+                .isEqualTo(names);
+        int total = Integer.parseInt(gateways.run("SELECT n FROM a.total"));
+        assertThat(names.split(",")).hasSize(total);
+        assertThat(migrations).filteredOn(SqlClient.Answer::succeeded).hasSizeBetween(1, total);
+        assertThat(others).anyMatch(SqlClient.Answer::succeeded);
+    }
+
+    private void repeat(SqlClient client, IntFunction<String> sql, List<SqlClient.Answer> answers) {
+        if (!ended) {
+            client.query(sql.apply(++sent), answer -> {
+                answers.add(answer);
+                sim.after(ofMillis(sim.random().nextInt(400)), () -> repeat(client, sql, answers));
+            });
+        }
+    }
+}
