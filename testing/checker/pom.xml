@@ -27,6 +27,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
     <!-- The compiler warns without the annotations on the JDBC driver's own classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

@@ -1,5 +1,7 @@
 package io.freshet.checker;
 
+import io.freshet.checker.sink.Sinks;
+import java.util.Set;
 import io.freshet.bench.Load;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.History;
@@ -77,10 +79,10 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--up", paramLabel = "OPTION", description = "An option for freshet up, such as --up=--port=7000.")
     private List<String> upOptions = List.of();
 
-    @Option(
-            names = "--gateways",
-            paramLabel = "N",
-            description = "Grow to this many gateways first. Clients use them all.")
+    @Option(names = "--sinks", split = ",", paramLabel = "KIND", description = "Keep sinks into postgres, kafka or both, and judge their targets.")
+    private Set<Sinks.Kind> sinkKinds = Set.of();
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Grow to this many gateways first. Clients use them all.")
     private int gatewayCount;
 
     @Option(
@@ -132,7 +134,7 @@ public final class Checker implements Callable<Integer> {
     private CommandSpec spec;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Checker()).execute(arguments));
+        System.exit(new CommandLine(new Checker()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
     }
 
     @Override
@@ -151,8 +153,8 @@ public final class Checker implements Callable<Integer> {
         try (Verdict verdict = new Verdict(run.resolve("record.gz"), out)) {
             verdict.announce("seed " + seed + ", scale " + scale + ", in " + run);
             LumenLoad lumen = null;
-            try (Cluster cluster = startCluster(run.resolve("cluster"))) {
-                Stage.Setting setting = new Stage.Setting(cluster, verdict, run, scale > 0, machines != null);
+            try (Cluster cluster = startCluster(run.resolve("cluster")); Sinks sinks = new Sinks()) {
+                Stage.Setting setting = new Stage.Setting(cluster, sinks, verdict, run, scale > 0, machines != null);
                 if (cluster.isDirectedHere()) {
                     lumen = direct(programme, setting);
                 } else {
@@ -188,7 +190,8 @@ public final class Checker implements Callable<Integer> {
         try (LumenLoad lumen = loadLumen(gateways, setting.scratch(), verdict);
                 Audit audit = new Audit(
                         gateways, keptFrom(start, setting.cluster()), lumen, setting, new SplittableRandom(seed))) {
-            if (inspector.awaitWhole() && warmUp(audit)) {
+            setting.sinks().start(sinkKinds, audit.context());
+            if (inspector.awaitWhole() && warmUp(audit) && setting.sinks().awaitCurrent(audit.context())) {
                 verdict.announce("warm");
                 play(programme, inspector, new Director(inspector, audit, setting, !isUntimed));
                 while (stopFile != null && !Files.exists(stopFile)) {
@@ -197,6 +200,7 @@ public final class Checker implements Callable<Integer> {
                 }
                 verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting");
             }
+            setting.sinks().stopReading();
             audit.finish();
             return lumen;
         }

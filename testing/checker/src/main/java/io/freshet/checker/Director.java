@@ -1,5 +1,6 @@
 package io.freshet.checker;
 
+import io.freshet.checker.measure.Wait;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.Fault;
@@ -50,7 +51,7 @@ final class Director implements Programme.Player {
                 waits,
                 context,
                 inspector,
-                () -> verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting"));
+                () -> verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting") && setting.sinks().awaitCurrent(context));
         if (isTimed) {
             recovery.checkTimes(verdict);
         }
@@ -63,7 +64,7 @@ final class Director implements Programme.Player {
         verdict.announce("RESULT %s %s whole_ms=%d %s"
                 .formatted(
                         name,
-                        recovery.figures(),
+                        recovery.figures() + (setting.sinks().isEmpty() ? "" : " sink_ms=" + waits.worst(Wait.Kind.SINK).toMillis()),
                         recovery.untilWhole().toMillis(),
                         outcome(verdict.tally().end(name), broken)));
         return recovery.succeeded();

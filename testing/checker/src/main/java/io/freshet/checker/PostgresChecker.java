@@ -1,5 +1,6 @@
 package io.freshet.checker;
 
+import io.freshet.checker.sink.Sinks;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Crowd;
 import io.freshet.checker.client.Gateways;
@@ -91,7 +92,7 @@ public final class PostgresChecker implements Callable<Integer> {
                 check(
                         List.of(carriers, orders, shipments),
                         new PostgresFaults(shipments, carriers, orders),
-                        new Stage.Setting(cluster, verdict, run, false, false));
+                        new Stage.Setting(cluster, new Sinks(), verdict, run, false, false));
             }
             return Checker.summarize(verdict, names);
         }

@@ -86,11 +86,8 @@ public final class Subscriber extends Client implements Meter.Waiter {
         Frontier reached = frontier;
         if (style == Style.PROBE && !reached.equals(Frontier.EMPTY) && !isStopping()) {
             long now = System.nanoTime();
-            long since = now;
+            long since = context.judge().staleSince(reached, now);
             List<String> sources = List.copyOf(reached.positions().keySet());
-            for (String source : sources) {
-                since = Math.min(since, context.judge().ledger(source).firstAcknowledgedAfter(reached.at(source)));
-            }
             meter.add(new Wait(isDisplaced() ? Wait.Kind.RESUMED : Wait.Kind.FRESHNESS, sources), now - since);
         }
     }

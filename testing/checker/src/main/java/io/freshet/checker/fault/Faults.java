@@ -112,6 +112,9 @@ public final class Faults {
         all.put("restore-stores", new Entry(Restores::stores, 90));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));
         all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 90));
+        for (SinkFault fault : SinkFault.values()) {
+            all.put("sinks/" + nameOf(fault), new Entry(fault, 0));
+        }
         Trials.all().forEach((name, trial) -> all.put(name, new Entry(trial, 0)));
         return all;
     }

@@ -20,8 +20,9 @@ import java.util.stream.Stream;
  * @param stalledWrites the sources whose writers may wait
  * @param culprits what views stand still for, which they must name
  * @param isStall whether the stalled views must be fresh soon after the fault ends
+ * @param sinksMayStall whether sinks may fall behind views that go on
  */
-public record Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits, boolean isStall) {
+public record Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits, boolean isStall, boolean sinksMayStall) {
     public static final Duration FRESHNESS = Duration.ofSeconds(2);
     public static final Duration WRITE_OUTAGE = Duration.ofSeconds(1);
     private static final Duration RESUMING = Duration.ofSeconds(5);
@@ -36,10 +37,12 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
     /** Any view may stall, but writes go on. */
     static final Limits VIEWS_STALL = new Limits(View.SOURCES, List.of(), List.of());
     /** Allows nothing more, and asks that whatever stalled is soon fresh again. */
-    static final Limits CATCH_UP = new Limits(List.of(), List.of(), List.of(), true);
+    static final Limits CATCH_UP = new Limits(List.of(), List.of(), List.of(), true, false);
+    /** The sinks' targets are away, which must delay nobody else. */
+    static final Limits SINKS_STALL = new Limits(List.of(), List.of(), List.of(), false, true);
 
     Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits) {
-        this(stalledViews, stalledWrites, culprits, !culprits.isEmpty());
+        this(stalledViews, stalledWrites, culprits, !culprits.isEmpty(), false);
     }
 
     /** The limits that are left when this and another fault happen together. */
@@ -48,7 +51,7 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
                 union(stalledViews, other.stalledViews),
                 union(stalledWrites, other.stalledWrites),
                 Stream.concat(culprits.stream(), other.culprits.stream()).toList(),
-                isStall || other.isStall);
+                isStall || other.isStall, sinksMayStall || other.sinksMayStall);
     }
 
     public Duration worstFreshness(Waits waits) {
@@ -63,6 +66,10 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
         check(verdict, Promise.FRESH, "a failed gateway's subscriber waited", resumed, RESUMING);
         check(verdict, Promise.WRITES_RESUME, "a writer waited", outage, WRITE_OUTAGE);
         check(verdict, Promise.STATUS_ANSWERS, "status took", waits.worst(Wait.Kind.STATUS), STATUS);
+        Duration sink = waits.worst(Wait.Kind.SINK, sources -> Collections.disjoint(sources, stalledViews));
+        if (!sinksMayStall && sink.isPositive()) {
+            check(verdict, Promise.FRESH, "a sink's target waited", sink, RESUMING);
+        }
         if (isStall()) {
             check(verdict, Promise.RECOVERS, "the stalled views caught up in", recovery, CATCHING_UP);
         }

@@ -73,7 +73,7 @@ public record PostgresFaults(PostgresSource lagging, PostgresSource cutOff, Post
             stage.notDealt("the standby is not synchronous");
         }
         promoted.failOver();
-        return new Limits(List.of(promoted.name()), List.of(promoted.name()), List.of(), true);
+        return new Limits(List.of(promoted.name()), List.of(promoted.name()), List.of(), true, false);
     }
 
     /** Kills the capture node that decodes a source. */

@@ -1,5 +1,6 @@
 package io.freshet.checker.fault;
 
+import io.freshet.checker.sink.Sinks;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
 import io.freshet.checker.cluster.Cluster;
@@ -36,7 +37,7 @@ public record Stage(
      * @param hasLumen whether Lumen's tables and views exist
      * @param isByClock whether other machines play along, which can't see how far a client has got
      */
-    public record Setting(Cluster cluster, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
+    public record Setting(Cluster cluster, Sinks sinks, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
 
     public Cluster cluster() {
         return setting.cluster();

@@ -57,6 +57,13 @@ public final class Judge implements AutoCloseable {
         return new Frontier(positions);
     }
 
+    /** When the first commit that a frontier lacks was acknowledged, or else {@code now}. */
+    public long staleSince(Frontier frontier, long now) {
+        return frontier.positions().entrySet().stream()
+                .mapToLong(entry -> ledger(entry.getKey()).firstAcknowledgedAfter(entry.getValue()))
+                .reduce(now, Math::min);
+    }
+
     /** Says that the stores are being restored, or have been. That may end resuming from any frontier until then. */
     public void restoring(boolean isOver) {
         resumableFrom = isOver ? System.nanoTime() : Long.MAX_VALUE;

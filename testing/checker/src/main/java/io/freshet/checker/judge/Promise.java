@@ -17,6 +17,7 @@ public enum Promise {
     PRESENT_STATE,
     RESUMABLE,
     ATOMIC,
+    SENT_ONCE,
     CATALOG,
     REPLACED,
     ALTERED,

@@ -10,6 +10,8 @@ public record Wait(Kind kind, List<String> sources) {
         FRESHNESS,
         /** The same, for a subscriber whose own gateway has failed. */
         RESUMED,
+        /** The same, until a sink's target has it. */
+        SINK,
         /** From one of a writer's acknowledgements to the next. */
         WRITE,
         /** For {@code freshet status}, while a node is dead or paused. */

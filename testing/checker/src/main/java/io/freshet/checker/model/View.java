@@ -29,7 +29,7 @@ public record View(String name, String query, List<String> sources) {
             WHERE place <= 2""", SOURCES);
 
     /** A view on views. */
-    private static final View TOTALS = new View("audit_totals", """
+    public static final View TOTALS = new View("audit_totals", """
             SELECT c.branch, c.total + o.total + s.total AS total
             FROM audit_in_carriers c JOIN audit_in_orders o ON o.branch = c.branch
             JOIN audit_in_shipments s ON s.branch = c.branch""", SOURCES);
