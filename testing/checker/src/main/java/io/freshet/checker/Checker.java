@@ -1,7 +1,5 @@
 package io.freshet.checker;
 
-import io.freshet.checker.sink.Sinks;
-import java.util.Set;
 import io.freshet.bench.Load;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.History;
@@ -19,6 +17,7 @@ import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Footprint;
 import io.freshet.checker.measure.Footprints;
 import io.freshet.checker.model.Frontier;
+import io.freshet.checker.sink.Sinks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -79,10 +79,17 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--up", paramLabel = "OPTION", description = "An option for freshet up, such as --up=--port=7000.")
     private List<String> upOptions = List.of();
 
-    @Option(names = "--sinks", split = ",", paramLabel = "KIND", description = "Keep sinks into postgres, kafka or both, and judge their targets.")
+    @Option(
+            names = "--sinks",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Keep sinks into postgres, kafka or both, and judge their targets.")
     private Set<Sinks.Kind> sinkKinds = Set.of();
 
-    @Option(names = "--gateways", paramLabel = "N", description = "Grow to this many gateways first. Clients use them all.")
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Grow to this many gateways first. Clients use them all.")
     private int gatewayCount;
 
     @Option(
@@ -134,7 +141,9 @@ public final class Checker implements Callable<Integer> {
     private CommandSpec spec;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Checker()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+        System.exit(new CommandLine(new Checker())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     @Override
@@ -153,7 +162,8 @@ public final class Checker implements Callable<Integer> {
         try (Verdict verdict = new Verdict(run.resolve("record.gz"), out)) {
             verdict.announce("seed " + seed + ", scale " + scale + ", in " + run);
             LumenLoad lumen = null;
-            try (Cluster cluster = startCluster(run.resolve("cluster")); Sinks sinks = new Sinks()) {
+            try (Cluster cluster = startCluster(run.resolve("cluster"));
+                    Sinks sinks = new Sinks()) {
                 Stage.Setting setting = new Stage.Setting(cluster, sinks, verdict, run, scale > 0, machines != null);
                 if (cluster.isDirectedHere()) {
                     lumen = direct(programme, setting);

@@ -1,6 +1,5 @@
 package io.freshet.checker;
 
-import io.freshet.checker.measure.Wait;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.Fault;
@@ -9,6 +8,7 @@ import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Meter;
+import io.freshet.checker.measure.Wait;
 import io.freshet.checker.measure.Waits;
 import java.io.IOException;
 import java.util.Map;
@@ -51,7 +51,8 @@ final class Director implements Programme.Player {
                 waits,
                 context,
                 inspector,
-                () -> verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting") && setting.sinks().awaitCurrent(context));
+                () -> verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting")
+                        && setting.sinks().awaitCurrent(context));
         if (isTimed) {
             recovery.checkTimes(verdict);
         }
@@ -64,7 +65,11 @@ final class Director implements Programme.Player {
         verdict.announce("RESULT %s %s whole_ms=%d %s"
                 .formatted(
                         name,
-                        recovery.figures() + (setting.sinks().isEmpty() ? "" : " sink_ms=" + waits.worst(Wait.Kind.SINK).toMillis()),
+                        recovery.figures()
+                                + (setting.sinks().isEmpty()
+                                        ? ""
+                                        : " sink_ms="
+                                                + waits.worst(Wait.Kind.SINK).toMillis()),
                         recovery.untilWhole().toMillis(),
                         outcome(verdict.tally().end(name), broken)));
         return recovery.succeeded();

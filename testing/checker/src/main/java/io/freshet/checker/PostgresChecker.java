@@ -1,6 +1,5 @@
 package io.freshet.checker;
 
-import io.freshet.checker.sink.Sinks;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Crowd;
 import io.freshet.checker.client.Gateways;
@@ -17,6 +16,7 @@ import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Meter;
 import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.View;
+import io.freshet.checker.sink.Sinks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -22,7 +22,12 @@ import java.util.stream.Stream;
  * @param isStall whether the stalled views must be fresh soon after the fault ends
  * @param sinksMayStall whether sinks may fall behind views that go on
  */
-public record Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits, boolean isStall, boolean sinksMayStall) {
+public record Limits(
+        List<String> stalledViews,
+        List<String> stalledWrites,
+        List<String> culprits,
+        boolean isStall,
+        boolean sinksMayStall) {
     public static final Duration FRESHNESS = Duration.ofSeconds(2);
     public static final Duration WRITE_OUTAGE = Duration.ofSeconds(1);
     private static final Duration RESUMING = Duration.ofSeconds(5);
@@ -51,7 +56,8 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
                 union(stalledViews, other.stalledViews),
                 union(stalledWrites, other.stalledWrites),
                 Stream.concat(culprits.stream(), other.culprits.stream()).toList(),
-                isStall || other.isStall, sinksMayStall || other.sinksMayStall);
+                isStall || other.isStall,
+                sinksMayStall || other.sinksMayStall);
     }
 
     public Duration worstFreshness(Waits waits) {

@@ -1,6 +1,5 @@
 package io.freshet.checker.fault;
 
-import io.freshet.checker.sink.Sinks;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
 import io.freshet.checker.cluster.Cluster;
@@ -10,6 +9,7 @@ import io.freshet.checker.cluster.Status;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Wait;
+import io.freshet.checker.sink.Sinks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +37,8 @@ public record Stage(
      * @param hasLumen whether Lumen's tables and views exist
      * @param isByClock whether other machines play along, which can't see how far a client has got
      */
-    public record Setting(Cluster cluster, Sinks sinks, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
+    public record Setting(
+            Cluster cluster, Sinks sinks, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
 
     public Cluster cluster() {
         return setting.cluster();

@@ -19,8 +19,18 @@ record Sink(String name, View view, List<String> columns, List<String> key, bool
 
     static List<Sink> all(String prefix) {
         return List.of(
-                new Sink(prefix + "_pairs", View.PAIRS, List.of("branch", "pairs", "difference"), List.of("branch"), true),
-                new Sink(prefix + "_grid", View.GRID, List.of("branch", "id", "other", "balance"), List.of("id", "other"), true),
+                new Sink(
+                        prefix + "_pairs",
+                        View.PAIRS,
+                        List.of("branch", "pairs", "difference"),
+                        List.of("branch"),
+                        true),
+                new Sink(
+                        prefix + "_grid",
+                        View.GRID,
+                        List.of("branch", "id", "other", "balance"),
+                        List.of("id", "other"),
+                        true),
                 new Sink(prefix + "_totals", View.TOTALS, List.of("branch", "total"), List.of("branch"), true),
                 new Sink(prefix + "_clashing", CLASHING, List.of("branch", "total"), List.of("branch"), false));
     }

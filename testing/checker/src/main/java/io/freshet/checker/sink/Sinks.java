@@ -43,7 +43,8 @@ public final class Sinks implements AutoCloseable {
                 TargetServer server = kind == Kind.POSTGRES ? new TableServer() : new TopicServer();
                 servers.put(kind, server);
                 for (Sink sink : Sink.all(kind.name().toLowerCase(Locale.ROOT))) {
-                    sql.execute("CREATE SINK %s FROM %s INTO %s".formatted(sink.name(), sink.view().name(), server.destinationOf(sink)));
+                    sql.execute("CREATE SINK %s FROM %s INTO %s"
+                            .formatted(sink.name(), sink.view().name(), server.destinationOf(sink)));
                     readers.add(server.readerOf(sink, context));
                     readers.getLast().start();
                 }
@@ -64,8 +65,12 @@ public final class Sinks implements AutoCloseable {
                 Pause.millis(20);
             }
             String name = reader.sink.name();
-            if (!context.verdict().check(Promise.RECOVERS, reader.hasReached(acknowledged),
-                    () -> name + " never reached " + acknowledged + ": " + listed(context, "frontier, waiting_for", "name = '" + name + "'"))) {
+            if (!context.verdict()
+                    .check(
+                            Promise.RECOVERS,
+                            reader.hasReached(acknowledged),
+                            () -> name + " never reached " + acknowledged + ": "
+                                    + listed(context, "frontier, waiting_for", "name = '" + name + "'"))) {
                 return false;
             }
         }
@@ -81,8 +86,10 @@ public final class Sinks implements AutoCloseable {
     public void restartTargets(Context context, int seconds) {
         servers.values().forEach(TargetServer::crash);
         Pause.seconds(seconds);
-        List<String> silent = listed(context, "name, lag_ms, waiting_for", "waiting_for IS NULL OR lag_ms < " + 500 * seconds);
-        context.verdict().check(Promise.SAYS_WHY, silent.isEmpty(), () -> "with their targets dead, sinks report " + silent);
+        List<String> silent =
+                listed(context, "name, lag_ms, waiting_for", "waiting_for IS NULL OR lag_ms < " + 500 * seconds);
+        context.verdict()
+                .check(Promise.SAYS_WHY, silent.isEmpty(), () -> "with their targets dead, sinks report " + silent);
         servers.values().forEach(TargetServer::startAgain);
     }
 
@@ -96,7 +103,9 @@ public final class Sinks implements AutoCloseable {
                     awaitCurrent(context);
                     Pause.seconds(seconds);
                 },
-                () -> readers.stream().filter(reader -> !(reader instanceof TopicReader)).forEach(TargetReader::forget));
+                () -> readers.stream()
+                        .filter(reader -> !(reader instanceof TopicReader))
+                        .forEach(TargetReader::forget));
         return true;
     }
 

@@ -18,7 +18,8 @@ final class TableServer implements TargetServer {
 
     @Override
     public String destinationOf(Sink sink) {
-        return "POSTGRES (url '%s', table '%s', key (%s))".formatted(server.url("postgres"), sink.name(), String.join(", ", sink.key()));
+        return "POSTGRES (url '%s', table '%s', key (%s))"
+                .formatted(server.url("postgres"), sink.name(), String.join(", ", sink.key()));
     }
 
     @Override
@@ -65,7 +66,10 @@ final class TableServer implements TargetServer {
                 connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
                 connection.setAutoCommit(false);
                 while (!isStopping()) {
-                    Rows stored = query(sql, "SELECT frontier FROM freshet_progress WHERE frontier IS NOT NULL AND table_name = '" + sink.name() + "'");
+                    Rows stored = query(
+                            sql,
+                            "SELECT frontier FROM freshet_progress WHERE frontier IS NOT NULL AND table_name = '"
+                                    + sink.name() + "'");
                     Rows rows = query(sql, "SELECT " + String.join(", ", sink.columns()) + " FROM " + sink.name());
                     connection.commit();
                     stored.counts().keySet().forEach(frontier -> found(Frontier.parse(frontier), rows));

@@ -29,7 +29,8 @@ abstract class TargetReader implements Meter.Waiter {
 
     final void start() {
         context.meter().watch(this);
-        reading = CompletableFuture.runAsync(this::run, Thread.ofPlatform().name(sink.name()).daemon()::start);
+        reading = CompletableFuture.runAsync(
+                this::run, Thread.ofPlatform().name(sink.name()).daemon()::start);
     }
 
     /** Throws whatever has ended it early. */
@@ -63,7 +64,9 @@ abstract class TargetReader implements Meter.Waiter {
         Frontier reached = frontier;
         if (sink.isTimed() && !isStopping) {
             long now = System.nanoTime();
-            meter.add(new Wait(Wait.Kind.SINK, sink.view().sources()), now - context.judge().staleSince(reached, now));
+            meter.add(
+                    new Wait(Wait.Kind.SINK, sink.view().sources()),
+                    now - context.judge().staleSince(reached, now));
         }
     }
 

@@ -30,7 +30,8 @@ final class TopicReader extends TargetReader {
 
     private final String brokers;
     private final TopicContents contents;
-    private final List<Partition> partitions = IntStream.range(0, TopicServer.PARTITIONS).mapToObj(Partition::new).toList();
+    private final List<Partition> partitions =
+            IntStream.range(0, TopicServer.PARTITIONS).mapToObj(Partition::new).toList();
     private final Queue<JsonNode> progress = new ArrayDeque<>();
 
     /** The records of one partition whose transactions have not yet been read whole. */
@@ -57,19 +58,27 @@ final class TopicReader extends TargetReader {
     @Override
     void read() {
         Map<String, Object> settings = Map.of(
-                "bootstrap.servers", brokers,
-                "isolation.level", "read_committed",
-                "auto.offset.reset", "earliest",
-                "allow.auto.create.topics", false,
-                "enable.metrics.push", false);
-        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+                "bootstrap.servers",
+                brokers,
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest",
+                "allow.auto.create.topics",
+                false,
+                "enable.metrics.push",
+                false);
+        try (KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.assign(Stream.concat(
                             Stream.of(new TopicPartition(sink.name() + ".freshet-progress", 0)),
                             partitions.stream().map(partition -> new TopicPartition(sink.name(), partition.number)))
                     .toList());
             while (!isStopping()) {
                 consumer.poll(POLL).forEach(this::receive);
-                while (!progress.isEmpty() && partitions.stream().allMatch(partition -> partition.end >= partition.endIn(progress.element()))) {
+                while (!progress.isEmpty()
+                        && partitions.stream()
+                                .allMatch(partition -> partition.end >= partition.endIn(progress.element()))) {
                     apply(progress.remove());
                 }
             }
@@ -89,11 +98,14 @@ final class TopicReader extends TargetReader {
     private void apply(JsonNode transaction) {
         List<TopicContents.Change> changes = new ArrayList<>();
         for (Partition partition : partitions) {
-            while (!partition.records.isEmpty() && partition.records.element().offset() < partition.endIn(transaction)) {
+            while (!partition.records.isEmpty()
+                    && partition.records.element().offset() < partition.endIn(transaction)) {
                 changes.add(changeOf(partition.records.remove()));
             }
         }
-        Frontier frontier = transaction.hasNonNull("frontier") ? Frontier.parse(transaction.path("frontier").asText()) : null;
+        Frontier frontier = transaction.hasNonNull("frontier")
+                ? Frontier.parse(transaction.path("frontier").asText())
+                : null;
         contents.apply(changes, frontier);
         if (frontier != null) {
             found(frontier, contents.rows());
@@ -102,12 +114,14 @@ final class TopicReader extends TargetReader {
 
     private TopicContents.Change changeOf(ConsumerRecord<String, String> record) {
         String key = text(parse(record.key()), sink.key());
-        Frontier frontier = Frontier.parse(new String(record.headers().lastHeader("freshet.frontier").value(), UTF_8));
+        Frontier frontier = Frontier.parse(
+                new String(record.headers().lastHeader("freshet.frontier").value(), UTF_8));
         if (record.value() == null) {
             return new TopicContents.Change(key, null, frontier);
         }
         JsonNode row = parse(record.value());
-        context.verdict().check(Promise.SENT_ONCE, key.equals(text(row, sink.key())), () -> record + " has another row's key");
+        context.verdict()
+                .check(Promise.SENT_ONCE, key.equals(text(row, sink.key())), () -> record + " has another row's key");
         return new TopicContents.Change(key, text(row, sink.columns()), frontier);
     }
 

@@ -11,7 +11,8 @@ final class TopicServer implements TargetServer {
 
     @Override
     public String destinationOf(Sink sink) {
-        return "KAFKA (brokers '%s', topic '%s', key (%s))".formatted(broker.address(), sink.name(), String.join(", ", sink.key()));
+        return "KAFKA (brokers '%s', topic '%s', key (%s))"
+                .formatted(broker.address(), sink.name(), String.join(", ", sink.key()));
     }
 
     @Override
