@@ -48,6 +48,10 @@
     </dependency>
     <!-- The compiler warns without the annotations on the JDBC driver's own classes. -->
     <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
       <scope>provided</scope>

@@ -6,6 +6,7 @@ import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Primaries;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.drive.Run;
+import io.freshet.bench.drive.Sinks;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.scenario.Cluster;
@@ -50,7 +51,8 @@ public final class Bench {
             List<String> writeThrough,
             List<String> readThrough,
             List<InetSocketAddress> relays,
-            List<String> losing) {}
+            List<String> losing,
+            Sinks.Plan sinks) {}
 
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
@@ -83,15 +85,18 @@ public final class Bench {
         Timeline timeline;
         Primaries primaries = gateways.primaries();
         try (lumen;
-                primaries) {
+                primaries;
+                Sinks sinks = new Sinks(options.sinks(), lumen.run())) {
             if (primaries != null) {
                 primaries.startMarking(lumen.run());
             }
             lagReplicas();
+            sinks.start(gateways);
             lumen.start(random, options.length(), out);
             timeline = new Timeline(lumen.run(), cluster, out);
             try (timeline) {
                 measure(lumen, timeline);
+                sinks.finish(lumen.run().meters().heads(), CATCH_UP_LIMIT);
                 finish(lumen);
                 others(lumen).recordBorrowed(history);
             }

@@ -43,6 +43,15 @@ public final class Report {
         if (!timeline.events().isEmpty()) {
             figure("recovery_s", timeline.recoverySeconds());
         }
+        if (options.sinks().count() > 0) {
+            values.put("sinks", options.sinks().count());
+            values.put(
+                    "sink_tables_checked",
+                    lumen.run().findings().samples().stream()
+                            .filter(sample -> sample.origin() == Sample.Origin.SINK)
+                            .count());
+            addPercentiles("sink_freshness", meters.sinkFreshness());
+        }
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());
         figure(

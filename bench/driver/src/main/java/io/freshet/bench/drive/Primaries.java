@@ -9,7 +9,6 @@ import io.freshet.bench.wire.Endpoint;
 import io.freshet.core.Frontier;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.net.URI;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -42,14 +41,7 @@ public final class Primaries implements AutoCloseable {
     /** A superuser's URLs for an empty database. */
     public record Pair(String primary, String standby) {
         Endpoint endpoint() {
-            URI url = URI.create(primary);
-            String[] login = Objects.requireNonNullElse(url.getUserInfo(), "").split(":", 2);
-            return new Endpoint(
-                    url.getHost(),
-                    url.getPort() < 0 ? 5432 : url.getPort(),
-                    url.getPath().substring(1),
-                    login[0],
-                    login.length > 1 ? login[1] : "");
+            return Endpoint.of(primary);
         }
     }
 

@@ -19,6 +19,7 @@ public final class Meters {
     private static final long BURST_NANOS = Clock.MILLISECOND / 2;
     private static final long STALLED_NANOS = 2 * Clock.SECOND;
 
+    private final Histogram sinks = new Histogram(Percentiles.DIGITS);
     private final Window window = new Window();
     private final Latency commits = new Latency(window);
     private final Latency sendDelay = new Latency(window);
@@ -99,6 +100,19 @@ public final class Meters {
                 .filter(view -> !view.received().covers(frontier))
                 .map(ViewFreshness::view)
                 .toList();
+    }
+
+    /** Times the commits that a sink's target has just come to show. */
+    public void sinkReached(Frontier previous, Frontier frontier, long now) {
+        synchronized (sinks) {
+            time(previous, frontier, now, 1, sinks);
+        }
+    }
+
+    public Percentiles sinkFreshness() {
+        synchronized (sinks) {
+            return Percentiles.of(sinks);
+        }
     }
 
     /** Times a subscriber that is back from a failed gateway. These are reported apart. */

@@ -9,7 +9,8 @@ public record Sample(Origin origin, String view, @Nullable Filter filter, Fronti
     public enum Origin {
         WHOLE_VIEW,
         READ,
-        SUBSCRIBER
+        SUBSCRIBER,
+        SINK
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.freshet.bench.wire;
 
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,18 @@ public record Endpoint(
         @Nullable Relays relays) {
     public Endpoint(String host, int port, String database, String user, String password) {
         this(host, port, database, user, password, null);
+    }
+
+    /** That of a URL like {@code postgres://user:password@host:port/database}. */
+    public static Endpoint of(String text) {
+        URI url = URI.create(text);
+        String[] login = Objects.requireNonNullElse(url.getUserInfo(), "").split(":", 2);
+        return new Endpoint(
+                url.getHost(),
+                url.getPort() < 0 ? 5432 : url.getPort(),
+                url.getPath().substring(1),
+                login[0],
+                login.length > 1 ? login[1] : "");
     }
 
     public Endpoint through(Relays others) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
 /** Runs the sinks that the controller leases to this gateway. While that is out of reach they run on, until a successor fences them. */
 public final class SinkHost {
@@ -51,8 +50,7 @@ public final class SinkHost {
         Catalog catalog = env.controller().catalog();
         for (SinkJob job : List.copyOf(jobs.values())) {
             long id = job.sink().id();
-            if (!Objects.equals(tokens.get(id), job.token())
-                    || !catalog.sink(id).equals(Optional.of(job.sink()))) {
+            if (!Objects.equals(tokens.get(id), job.token()) || !job.isWanted()) {
                 jobs.remove(id);
                 job.close();
             }

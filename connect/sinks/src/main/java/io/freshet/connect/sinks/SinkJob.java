@@ -11,6 +11,7 @@ import io.freshet.runtime.Timer;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,11 @@ final class SinkJob {
 
     SinkDef sink() {
         return sink;
+    }
+
+    /** DDL is answered once the gateways have heard of it, so no transaction begins after a DROP or STOP has returned. */
+    boolean isWanted() {
+        return env.controller().catalog().sink(sink.id()).equals(Optional.of(sink));
     }
 
     long token() {

@@ -82,7 +82,7 @@ final class SinkSession implements ViewIntake.Listener {
 
     /** Gives an idle target its next work, if there is any. */
     void advance() {
-        if (isClosed || isCalling || intake == null) {
+        if (isClosed || isCalling || intake == null || !job.isWanted()) {
             return;
         }
         if (load != null) {

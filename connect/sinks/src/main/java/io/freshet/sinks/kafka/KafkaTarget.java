@@ -14,6 +14,8 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Scratch;
+import io.freshet.expr.TypeKind;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.JsonRows;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.config.ClusterConfig;
@@ -35,6 +37,9 @@ public final class KafkaTarget implements Target {
     private final KafkaClients clients;
     private final Scratch scratch;
     private final int[] keyPlaces;
+    /** Whether two keys have the same JSON exactly when they have the same encoding. */
+    private final boolean hasPlainKey;
+
     private final JsonRows keys;
     private final JsonRows values;
     private @Nullable Claimed claimed;
@@ -55,6 +60,9 @@ public final class KafkaTarget implements Target {
         this.clients = new KafkaClients(destination, config, patience);
         this.scratch = scratch;
         this.keyPlaces = columns.key().stream().mapToInt(Integer::intValue).toArray();
+        this.hasPlainKey = columns.ofKey().stream()
+                .map(ColumnDef::type)
+                .allMatch(type -> type.hasUniqueEncoding() && !type.isArray() && type.kind() != TypeKind.JSONB);
         this.keys = new JsonRows(columns.ofKey());
         this.values = new JsonRows(columns.all());
     }
@@ -63,7 +71,7 @@ public final class KafkaTarget implements Target {
     public Inspection prepare() throws TargetException {
         return clients.use(() -> {
             TopicAdmin admin = clients.openAdmin();
-            TopicProgress last = inspect(admin, admin.require());
+            TopicProgress last = inspect(admin, admin.require(), false);
             return new Inspection(destination, last == null ? null : last.holder());
         });
     }
@@ -74,12 +82,12 @@ public final class KafkaTarget implements Target {
             TopicAdmin admin = clients.openAdmin();
             TopicDescription topic = admin.require();
             // Only the second reading decides. The first spares a rightful holder from being fenced.
-            TopicProgress last = inspect(admin, topic);
+            TopicProgress last = inspect(admin, topic, false);
             if (last != null && last.holder().outranks(holder)) {
                 return new Outranked(last.holder());
             }
             Producer<byte[], byte[]> producer = clients.openProducer();
-            last = inspect(admin, topic);
+            last = inspect(admin, topic, true);
             if (last != null && last.holder().outranks(holder)) {
                 return new Outranked(last.holder());
             }
@@ -177,7 +185,7 @@ public final class KafkaTarget implements Target {
 
     @Override
     public RowBuilder addKey(RowReader row, RowBuilder out) {
-        return out.addBytes(keyOf(row));
+        return hasPlainKey ? row.project(keyPlaces, out) : out.addBytes(keyOf(row));
     }
 
     @Override
@@ -186,11 +194,11 @@ public final class KafkaTarget implements Target {
     }
 
     /** The last progress of this very topic, if it has any. */
-    private static @Nullable TopicProgress inspect(TopicAdmin admin, TopicDescription topic)
+    private static @Nullable TopicProgress inspect(TopicAdmin admin, TopicDescription topic, boolean isFenced)
             throws ExecutionException, InterruptedException, TargetException {
         // A sink commits its claim before it sends a row, so emptiness must be asked first.
         boolean isEmpty = admin.isEmpty(topic);
-        TopicProgress last = admin.readProgress();
+        TopicProgress last = admin.readProgress(isFenced);
         if (last != null && last.topicId().equals(topic.topicId().toString())) {
             return last;
         }

@@ -85,13 +85,19 @@ final class TopicAdmin {
         return offsets(partitionsOf(described), OffsetSpec.earliest()).equals(ends(described));
     }
 
-    /** The last that was committed, if any was. */
+    /**
+     * The last that was committed, if any was.
+     *
+     * @param isFenced whether the caller has initialised its producer. Until then a dead holder's transaction may be open, and reading stops there.
+     */
     @Nullable
-    TopicProgress readProgress() throws ExecutionException, InterruptedException, TargetException {
+    TopicProgress readProgress(boolean isFenced) throws ExecutionException, InterruptedException, TargetException {
         if (describe(progress.topic()).isEmpty()) {
             return null;
         }
-        long from = progressEnd();
+        long from = isFenced
+                ? progressEnd()
+                : consumer.endOffsets(List.of(progress)).getOrDefault(progress, 0L);
         Map<TopicPartition, Long> ends = Map.of(progress, from);
         AtomicReference<byte @Nullable []> last = new AtomicReference<>();
 

@@ -3,6 +3,7 @@ package io.freshet.sinks.postgres;
 import static io.freshet.sinks.postgres.TargetTable.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.connect.sinks.TargetException;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
@@ -75,7 +76,7 @@ final class StagingTable {
     }
 
     /** Makes the table equal to it, and drops it. */
-    void publish() throws SQLException {
+    void publish() throws SQLException, TargetException {
         String target = table.quoted();
         String insert = "INSERT INTO " + target + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
         if (connection.hasRows(target)) {
@@ -89,6 +90,12 @@ final class StagingTable {
                     + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + name
                     + " s WHERE " + match + " AND " + differs
                     + "; " + insert + " WHERE NOT EXISTS (SELECT FROM " + target + " t WHERE " + match + ")");
+            // No index refuses several staged rows with a key that the table has: the UPDATE takes any one of them.
+            if (connection.hasRows("(SELECT WHERE (SELECT count(*) FROM " + name + ") <> (SELECT count(*) FROM "
+                    + target + ")) differing")) {
+                throw new TargetException(
+                        TargetException.Kind.DUPLICATE_KEY, "the table takes several rows to have one key");
+            }
         } else {
             connection.execute(insert);
         }

@@ -8,6 +8,7 @@ import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
+import io.freshet.bench.drive.Sinks;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.bench.wire.Relay;
 import io.freshet.cli.CommandException;
@@ -103,6 +104,9 @@ final class BenchCommand extends LumenCommand {
     @Mixin
     private final PostgresOptions postgres = new PostgresOptions();
 
+    @Mixin
+    private final SinkOptions sinks = new SinkOptions();
+
     @Option(
             names = "--write-through",
             split = ",",
@@ -144,7 +148,8 @@ final class BenchCommand extends LumenCommand {
                         drivers.getFirst().load().scale(),
                         drivers.getFirst().load().seed());
         Report report;
-        try (postgres) {
+        try (postgres;
+                sinks) {
             report = on == null ? measureOnOwnCluster(drivers) : measureOn(LocalCluster.open(on), drivers);
         }
         out().println(json ? report.json() : report.text());
@@ -180,6 +185,7 @@ final class BenchCommand extends LumenCommand {
         require(length.isPositive(), "--seconds must be at least 1");
         require(warmUp >= 0, "--warm-up can't be negative");
         require(!lag.isNegative(), "--replay-lag can't be negative");
+        Sinks.Plan sinkPlan = sinks.open(workload == Workload.LUMEN && copies == 1 && on == null);
         return IntStream.rangeClosed(1, copies)
                 .filter(number -> onlyCopy == null || onlyCopy == number)
                 .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))
@@ -193,7 +199,8 @@ final class BenchCommand extends LumenCommand {
                         writeThrough,
                         readThrough,
                         relays.stream().map(BenchCommand::relayAddress).toList(),
-                        losing))
+                        losing,
+                        sinkPlan))
                 .toList();
     }
 

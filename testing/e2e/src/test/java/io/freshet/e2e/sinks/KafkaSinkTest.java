@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,37 @@ class KafkaSinkTest {
         }
         awaitEqual("tough", 1);
         assertThat(records("tough")).hasSize(30);
+    }
+
+    @Test
+    void endsTheTransactionThatADeadHolderLeftOpen() throws Exception {
+        createSink("open", 3);
+        trial.sql("ALTER SINK open STOP");
+        Map<String, Object> settings = Map.of(
+                "bootstrap.servers",
+                broker.address(),
+                "enable.metrics.push",
+                false,
+                "transactional.id",
+                "freshet-open",
+                "transaction.timeout.ms",
+                900_000);
+        eventually(() -> {
+            KafkaProducer<String, String> dead =
+                    new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+            try {
+                dead.initTransactions();
+                dead.beginTransaction();
+                dead.send(new ProducerRecord<>("open", "{\"k\":9}", "never committed"))
+                        .get();
+                dead.send(new ProducerRecord<>("open.freshet-progress", "open", "never committed"))
+                        .get();
+            } finally {
+                dead.close(Duration.ZERO);
+            }
+        });
+        trial.sql("UPDATE orders.open SET v = 'later'", "ALTER SINK open START");
+        awaitEqual("open", 1);
     }
 
     @Test

@@ -120,6 +120,9 @@ class PostgresSinkTest {
         trial.sql(sink("twice_new", "twice", "twice_new", "k"));
         trial.awaitReason("twice_new", "several rows have (k)=(7)");
         assertThat(target("SELECT count(*) FROM twice_new")).containsExactly("0");
+        trial.sql("DROP SINK twice", sink("twice", "twice", "twice", "k"));
+        trial.awaitReason("twice", "several rows have (k)=(7)");
+        assertThat(target("SELECT count(*) FROM twice")).containsExactly("10");
         trial.sql("DELETE FROM orders.twice WHERE id = 7");
         awaitEqual("twice");
         awaitEqual("twice", "twice_new", 1);
