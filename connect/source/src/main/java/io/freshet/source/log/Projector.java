@@ -70,8 +70,8 @@ public final class Projector {
     }
 
     /** Adds a row that has only the selected columns. */
-    public void addProjected(int table, long keyHash, byte[] row, int length) {
-        gathered[table * selection.slices() + selection.sliceOf(keyHash)].add(1, row, 0, length);
+    public void addProjected(int table, long keyHash, byte[] row, int offset, int length) {
+        gathered[table * selection.slices() + selection.sliceOf(keyHash)].add(1, row, offset, length);
         byteSize += length;
     }
 

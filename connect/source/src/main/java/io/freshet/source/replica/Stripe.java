@@ -37,6 +37,10 @@ final class Stripe {
             return new Values(data, starts, longest);
         }
 
+        int mostBytesOf(int count) {
+            return (int) Math.min(data.length, (long) count * longest);
+        }
+
         Vector at(int[] rows, int count) {
             int[] chosen = new int[count];
             for (int i = 0; i < count; i++) {

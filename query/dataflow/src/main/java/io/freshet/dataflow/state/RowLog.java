@@ -123,10 +123,8 @@ final class RowLog {
     /** Visits the strings in order, each once with the sum of its counts, unless that is 0. It comes between {@link #sortByHash} and {@link #clear}. */
     void inOrder(Visitor visitor) {
         for (int from = 0, to = 0, ahead = 0; from < size; from = to) {
-            if (from >= ahead) {
-                ahead = touch(from);
-            }
             to = endOfTies(from, size);
+if (to > ahead) { ahead = touch(ahead, Math.min(size, to + TOUCHED_TOGETHER)); }
             sortTiesInto(from, to, KeySearch.ROW_AT, visitor);
         }
     }
@@ -198,9 +196,8 @@ final class RowLog {
         return end;
     }
 
-    /** Loads the next few records, so that their cache misses overlap, and returns where it stopped. */
-    private int touch(int from) {
-        int to = Math.min(size, from + TOUCHED_TOGETHER);
+    /** Loads some records, so that their cache misses overlap, and returns where it stopped. */
+    private int touch(int from, int to) {
         int sum = 0;
         for (int i = from; i < to; i++) {
             sum += lengthOf(recordAt(i));

@@ -58,7 +58,10 @@ final class LikeFunctions {
                 throw endsWithEscape();
             }
             if (symbol == '%') {
-                retryPattern = ++p;
+                if (++p == pattern.length) {
+return true;
+}
+retryPattern = p;
                 retryText = t;
             } else if (symbol == '_') {
                 p++;
@@ -72,7 +75,7 @@ final class LikeFunctions {
                     Effort.spend(wasted);
                     wasted = 0;
                 }
-                retryText = Utf8.next(text, retryText);
+                retryText = nextCandidate(text, Utf8.next(text, retryText), pattern[retryPattern]);
                 t = retryText;
                 p = retryPattern;
             } else {
@@ -83,6 +86,15 @@ final class LikeFunctions {
             p++;
         }
         return p == pattern.length;
+    }
+
+    /** Passes over the text at which a pattern that goes on with this byte can't start. No character starts as another goes on. */
+    private static int nextCandidate(byte[] text, int from, byte first) {
+        int at = from;
+        while (first != '_' && first != '\\' && at < text.length && text[at] != first) {
+            at++;
+        }
+        return at;
     }
 
     /** The character of an ESCAPE clause, or -1 if it names none. */

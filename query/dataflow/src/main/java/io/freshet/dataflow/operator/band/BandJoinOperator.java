@@ -46,7 +46,7 @@ public final class BandJoinOperator extends Operator {
         this.pointSide = new Side(join, band.pointSide(), columns);
         this.intervalSide = new Side(join, 1 - band.pointSide(), columns);
         this.points = new Points(order, workspace.store());
-        this.intervals = new Intervals(workspace.store());
+        this.intervals = new Intervals(keys.size(), workspace.store());
         int[] places = IntStream.concat(IntStream.of(pointSide.places), IntStream.of(intervalSide.places))
                 .toArray();
         this.output = workspace.writer(new Layout(columns.width(), places), this::emit);

@@ -1,5 +1,8 @@
 package io.freshet.dataflow.operator.band;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.core.row.RowFormat;
+import java.util.function.Supplier;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
@@ -18,6 +21,11 @@ import java.util.function.ObjLongConsumer;
  * under both bounds, the lower one inverted, so either search reads forward from the point and meets only matches.
  */
 final class Intervals {
+    /** {@link Segments} are made once there have been so many searches without a change, and a few for each bound. */
+    private static final int LEAST_SEARCHES = 64;
+
+    private static final int SEARCHES_A_BOUND = 2;
+
     private static final byte BY_LOW = 0;
     private static final byte BY_HIGH = 1;
 
@@ -33,13 +41,25 @@ final class Intervals {
 
     private final ByteArrayList levelsKey = new ByteArrayList();
 
-    Intervals(StateStore store) {
+    private final int keyColumns;
+private final StateStore store;
+    private @Nullable Segments segments;
+    private long searchesSinceChange;
+
+    Intervals(int keyColumns, StateStore store) {
+this.keyColumns = keyColumns;
+        this.store = store;
         this.bag = store.sortedBag();
         this.cursor = bag.cursor();
     }
 
     void add(
             ByteArrayList group, ByteArrayList low, ByteArrayList high, byte[] row, int offset, int length, long diff) {
+        if (segments != null) {
+            segments.free();
+            segments = null;
+        }
+        searchesSinceChange = 0;
         int level = sharedBits(low, high);
         if (!levels.contains(level)) {
             levels.clear();
@@ -56,6 +76,40 @@ final class Intervals {
             all(group, match);
             return;
         }
+        if (segments == null && ++searchesSinceChange >= LEAST_SEARCHES && Long.bitCount(searchesSinceChange) == 1) {
+            segments = Segments.of(store, bounds(), searchesSinceChange / SEARCHES_A_BOUND);
+        }
+        if (segments == null) {
+            search(group, point, match);
+            return;
+        }
+        sought.clear();
+        sought.addElements(0, group.elements(), 0, group.size());
+        sought.addElements(group.size(), point.elements(), 0, point.size());
+        segments.visit(segments.segmentOf(sought), found -> search(group, point, found), match);
+    }
+
+    /** Gives each entry's join key and bound, and then null. */
+    private Supplier<byte @Nullable []> bounds() {
+        boolean[] more = {cursor.seek(new ByteArrayList())};
+        return () -> {
+            if (!read(more[0])) {
+                return null;
+            }
+            more[0] = cursor.next();
+            int keyEnd = RowFormat.skip(entry.elements(), 0, keyColumns);
+            int flip = entry.getByte(keyEnd + Integer.BYTES) == BY_LOW ? -1 : 0;
+            entry.size(TreeKeys.rowOffset(entry));
+            entry.removeElements(keyEnd, keyEnd + Integer.BYTES + 1);
+            byte[] bound = entry.toByteArray();
+            for (int at = keyEnd; at < bound.length; at++) {
+                bound[at] = (byte) (bound[at] ^ flip);
+            }
+            return bound;
+        };
+    }
+
+    private void search(ByteArrayList group, ByteArrayList point, ObjLongConsumer<ByteArrayList> match) {
         int bits = Byte.SIZE * point.size();
         findLevels(group);
         for (int i = 0; i < levels.size() && levels.getInt(i) <= bits; i++) {

@@ -73,14 +73,13 @@ final class Points {
         unsorted.prefetchRows(entries.hashes(), entries.data(), entries.starts(), count);
     }
 
-    /** Adds an entry unless its key may have intervals, and says whether it did. */
+    /** Adds an entry unless it has no key or that may have intervals, and says whether it did. */
     boolean addUnsorted(PackedRows entries, int row, long diff) {
-        if (sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row))
+        if (entries.keyLength(row) == 0 || sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row))
                 != StateStore.NONE) {
             return false;
         }
-        unsorted.add(
-                entries.data(),
+        unsorted.addBlindly(entries.data(),
                 entries.start(row),
                 entries.keyLength(row),
                 entries.length(row),
@@ -127,7 +126,7 @@ final class Points {
             leaving.add(entry, unsorted.count(each));
         }
         for (long count = leaving.take(entry); count != 0; count = leaving.take(entry)) {
-            unsorted.add(entry.data(), 0, group.size(), entry.length(), hash, -count);
+            unsorted.addBlindly(entry.data(), 0, group.size(), entry.length(), hash, -count);
             Vector point = Vector.over(entry.data(), 1);
             int rowAt = point.setEncoded(0, entry.data(), group.size());
             sortKey(point, 0, ANYWHERE, value);
