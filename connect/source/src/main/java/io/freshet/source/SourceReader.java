@@ -60,6 +60,9 @@ public interface SourceReader {
     interface Sink<T> {
         void onChunk(T chunk);
 
+        /** A snapshot has come as far as this place in its table, whether or not it has found any rows to give. */
+        default void onReached(long place) {}
+
         /** The chunks so far are exactly what was asked for. */
         void onComplete();
 

@@ -34,6 +34,7 @@ final class LoadMeter {
     private long cpuBefore;
     private long rows;
     private long filledRows;
+private long scannedRows;
     private double cores;
     private long[] sliceNanosBefore;
     private final double[] sliceCores;
@@ -76,6 +77,11 @@ final class LoadMeter {
         }
     }
 
+    /** Notes how many rows its fill has passed so far, with those that it was not fed. */
+    void scanned(long count) {
+        scannedRows = count;
+    }
+
     /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
     RangeLoad read(StepTimes times, boolean isLevel, ViewShares shares) {
         long now = env.nanoTime();
@@ -111,7 +117,7 @@ final class LoadMeter {
                 times.takeMedianNanos() / 1000,
                 hotKeys,
                 wasSteady,
-                filledRows,
+                Math.max(filledRows, scannedRows),
                 shares,
                 wasSteady && (isFull || capacity.isBusyWith(cores)) ? operators.half(isFull) : List.of());
         wasLevel = isLevel;

@@ -201,7 +201,8 @@ final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Ori
         if (!isReadingDue) {
             meter.readState();
         }
-        RangeLoad load = meter.read(
+        meter.scanned(gate.scannedRows());
+RangeLoad load = meter.read(
                 times, phase() == Phase.READY, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
         if (lead != null) {
             lead.observeSteps(Duration.of(load.stepMicros(), ChronoUnit.MICROS));

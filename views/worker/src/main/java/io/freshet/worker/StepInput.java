@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.core.storage.RowMapView;
 import io.freshet.controller.placement.Run;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
@@ -119,7 +120,9 @@ final class StepInput {
     /** They read parts of one table side by side. */
     private final List<Feed<RowStream>> snapshotFeeds = new ArrayList<>();
 
-    private Moment last;
+    private final Map<Long, Long> tableRows;
+private double scannedRows;
+private Moment last;
 
     StepInput(Env env, SourceChanges logs, List<TableInput> inputs, KeyRange range, Run run, Listener listener) {
         Moment start = run.start();
@@ -131,6 +134,7 @@ final class StepInput {
         this.passBytes = Math.clamp(env.mapMemoryBytes() / 16, 1, (long) SLICE_PASS_BYTES * Math.max(slices, 2));
         this.listener = listener;
         this.last = start;
+this.tableRows = run.tableRows();
         this.waits = Stage.GATE.recorder(env);
         // A source whose tables were all optimised away is still in the frontier, so it is still gated.
         for (String source : start.frontier().withoutTime().sources()) {
@@ -206,6 +210,11 @@ final class StepInput {
         return new Portion(step.moment, chunks, more, step.idle);
     }
 
+    /** About how many rows of its snapshot the replicas have read, with those that they have left out. */
+    long scannedRows() {
+        return (long) scannedRows;
+    }
+
     /** How many passes' input the slices may hold, beside what is read ahead here. */
     int passesAhead() {
         return Math.clamp(env.mapMemoryBytes() / 16 / passBytes, 2, MOST_PASSES_AHEAD);
@@ -262,9 +271,11 @@ final class StepInput {
                     SourceReader.connect(env, source).open(selection, narrowing),
                     passBytes * SLICES_A_SNAPSHOT / Math.min(parts, SLICES_A_SNAPSHOT));
             snapshotFeeds.add(feed);
+feed.place = keys.index() * RowMapView.END / keys.count();
             feed.stream.snapshot(fill.moment.frontier().position(source), feed.sink(fill, () -> {
-                feed.stream.close();
-                snapshotFeeds.remove(feed);
+                feed.reached((keys.index() + 1) * RowMapView.END / keys.count());
+feed.stream.close();
+snapshotFeeds.remove(feed);
                 if (snapshotFeeds.isEmpty()) {
                     readSnapshot(fill, input + 1);
                 }
@@ -333,6 +344,9 @@ final class StepInput {
         S stream;
         long bufferedBytes;
 
+/** How far its snapshot has come, if it reads one. */
+long place;
+
         /** Whether part of the oldest read has come. */
         boolean midRead;
 
@@ -345,6 +359,12 @@ final class StepInput {
 
         boolean hasUnwanted() {
             return !unwanted.isEmpty() && IntStream.of(inputOfTable).anyMatch(unwanted::get);
+        }
+
+        void reached(long further) {
+            long rows = tableRows.getOrDefault(inputs.get(inputOfTable[0]).table().id(), 0L);
+            scannedRows += (double) rows * (double) (further - place) / RowMapView.END;
+            place = further;
         }
 
         void buffered(int bytes) {
@@ -366,6 +386,11 @@ final class StepInput {
                     step.bytes += chunk.rows().byteSize();
                     buffered(chunk.rows().byteSize());
                     listener.onInput();
+                }
+
+                @Override
+                public void onReached(long further) {
+                    reached(further);
                 }
 
                 @Override

@@ -156,6 +156,8 @@ final class ReplicaStream implements SourceReader.RowStream {
             unpack.apply(chunk).forEach(part -> ready.add(() -> sink.onChunk(part)));
             if (chunk.rest() == null) {
                 ready.add(this::complete);
+            } else if (chunk.rest() instanceof ReadProtocol.ReadSnapshot rest) {
+                ready.add(() -> sink.onReached(rest.place()));
             }
             deliver();
         }

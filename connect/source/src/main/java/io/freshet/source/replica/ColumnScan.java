@@ -62,29 +62,33 @@ final class ColumnScan {
 
     private void give(Passed passed, long from, long to) {
         BitSet mayBeHidden = placesAbove(from, to, passed.rows.size());
-        byte[] row = new byte
-                [Arrays.stream(passed.columns).mapToInt(Stripe.Values::longest).sum() + 2 * Long.BYTES];
-        for (int i = 0; i < passed.rows.size(); i++) {
+        int count = passed.rows.size();
+        // All rows are put together before any is copied, since a load that spans two recent stores has to wait for both.
+        int mostBytes = Arrays.stream(passed.columns).mapToInt(column -> column.mostBytesOf(count)).sum();
+        byte[] rows = new byte[mostBytes];
+        int[] starts = new int[count + 1];
+        for (int i = 0; i < count; i++) {
+            starts[i + 1] = assemble(passed.columns, passed.rows.getInt(i), rows, starts[i]);
+        }
+        for (int i = 0; i < count; i++) {
             int at = passed.rows.getInt(i);
             long hash = passed.keys.bytes(at).hash();
             long place = Slice.placeOf(hash);
-            if (place >= from
-                    && place < to
-                    && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
-                output.addProjected(table, hash, row, assemble(passed.columns, at, row));
+            if (place >= from && place < to && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
+                output.addProjected(table, hash, rows, starts[i], starts[i + 1] - starts[i]);
             }
         }
     }
 
-    private static int assemble(Stripe.Values[] columns, int at, byte[] row) {
-        int length = 0;
+    private static int assemble(Stripe.Values[] columns, int at, byte[] rows, int rowStart) {
+        int end = rowStart;
         for (Stripe.Values column : columns) {
             int start = column.starts()[at];
             int bytes = column.starts()[at + 1] - start;
-            Bytes.append(column.data(), start, row, length, bytes);
-            length += bytes;
+            Bytes.append(column.data(), start, rows, end, bytes);
+            end += bytes;
         }
-        return length;
+        return end;
     }
 
     /** At least the bits of the keys above, or all if so few lookups cost less than listing those. */

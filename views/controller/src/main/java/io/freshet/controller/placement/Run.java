@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param views the ids of the views, which all depend on the same sources
  * @param workers the worker of each key range
  * @param start the moment of the snapshot that it is filled from, restricted to its sources
- * @param tableRows how many rows each table that it reads had when it was placed
+ * @param tableRows how many rows each table that it reads had when its plan was chosen
  * @param hotKeys the keys whose rows it spreads over its ranges
  * @param primary whether it is meant to hold the leases, rather than to stand by
  * @param replaces the run of its group that stops once this one can take its place, or {@link #NONE}
@@ -73,6 +73,10 @@ public record Run(
                 null,
                 other.sliceCount,
                 from);
+    }
+
+    Run withTableRows(Map<Long, Long> rows) {
+        return new Run(id, group, views, workers, start, rows, hotKeys, primary, replaces, resumes, sliceCount, origin);
     }
 
     /** This run as its worker sees it, once it has made its origin's checkpoint at this moment its own. */
