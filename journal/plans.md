@@ -11,7 +11,7 @@ carriers and shipments, and renaming the biggest carrier went from 10 ms to 495 
 **Sizes stored with the view** would also be the same in every build. But views are often made on empty tables, and two views that differ only in a constant
 could get different orders, and lose their sharing. Not built.
 
-**Chosen: the run's own hints.** A run already has the row counts that it was placed with, and all its views see the same. The risk is that two builds of one
+**Second attempt: the run's own hints, while lowering.** A run already has the row counts that it was placed with, and all its views see the same. The risk is that two builds of one
 view must give equal deltas, errors included. Order decides an error in two ways: a join key that fails is raised for whichever rows have got that far,
 and a band or threshold may spare a pair its error. So each view is first lowered as written, and is reordered only if that shows neither. A condition on one table
 may fail freely, since it is raised above all the joins in any order.
@@ -19,7 +19,23 @@ may fail freely, since it is raised above all the joins in any order.
 Counting only the joins' rows moved one Lumen view off a shared index, for 5% more state. The cost now includes the tables' own rows, and an order has to
 seem a quarter cheaper in all.
 
-Left: a `WHERE` outside a `LATERAL` of another kind doesn't narrow what that computes. One-off queries have no sizes, and join as written. Orders are left-deep, filters are guessed at a tenth or a half, and a run whose tables were empty keeps the written order until it is built again.
+TPC-H showed the price of that test. One threshold anywhere in a view kept all its joins as written, so q2 and q11 each stored 800,000 rows twice more than they needed.
+
+**Chosen: reorder the lowered graph.** Every view is lowered as written, and bands and thresholds are chosen. Then each run of inner equijoins, with the filters between them that can't raise, is taken apart and put
+together again. Whatever decides an error is outside such a run, so nothing has to be tested, and a view is lowered once. The same pass builds bushy trees, moves q18's `IN` below the joins that made 6 million rows
+for it, and serves one-off queries. State at scale 1, one run each: q2 from 214 to 140 MB, q11 from 85 to 51. Lumen's six plans keep every join where it was.
+
+We first took a filtered relation to have at least one row. `ScaleTest` caught that: with a hint of one row, a filter then counted for nothing.
+
+**Where the plan is stored.** The sizes are kept with a group's first run, and its later runs take them, so holder and standby have one plan. They are not kept with the view, for the reasons above. Nothing rests on
+the two plans' being the same: `ViewFilesTest` gives each build other hints, and demands equal rows and errors.
+
+Left: filters are guessed at a tenth or a half, equalities are not carried from one join to the next, and a run whose tables were empty keeps the written order until it is built again.
+
+## A `WHERE` outside a `LATERAL`
+
+The item is bound, and its domain taken, before the `WHERE` is. Finding the domain again in the lowered graph would need a proof that each key's rows depend on that key alone. In the binder it is known by identity: it is the
+aggregate over the very tree that it is joined to. Conditions that can't fail are copied there, except below the padded side of an outer join.
 
 ## As of
 

@@ -73,4 +73,5 @@ One row of a followed table of 20 million took 265 ms. The cluster was still bus
 - **A read by key from few clients** wakes a thread four times: the client's loop and the mirror's, before and after the store's confirmation. System calls were over a third of the samples of `max`. Each client loop could ask the leader for the view's version itself, and
   read a published list of runs if that is new enough. That halves the wake-ups, and takes reads off the mirror's one thread, which at 0.012 ms a read stops near 80,000 a second. It is not built.
 - **A join of views** takes a fresh moment from the controller, as the manual promises. That is most of its 5.6 ms.
-- **A replica scans on one thread,** and finds a partitioned PostgreSQL table's rows only by a scan.
+- **A replica scans on one thread** for a query. [By columns](fills-of-tpch.md) that is under a second for 6 million rows.
+- **A partitioned table's key** starts with its partition's number, and a replica has no list of those. It samples 512 keys, and scans if a row is under none of theirs. A list from capture would have to hold at the read's position.

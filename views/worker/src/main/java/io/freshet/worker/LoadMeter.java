@@ -34,7 +34,7 @@ final class LoadMeter {
     private long cpuBefore;
     private long rows;
     private long filledRows;
-private long scannedRows;
+    private long scannedRows;
     private double cores;
     private long[] sliceNanosBefore;
     private final double[] sliceCores;

@@ -202,7 +202,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Ori
             meter.readState();
         }
         meter.scanned(gate.scannedRows());
-RangeLoad load = meter.read(
+        RangeLoad load = meter.read(
                 times, phase() == Phase.READY, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
         if (lead != null) {
             lead.observeSteps(Duration.of(load.stepMicros(), ChronoUnit.MICROS));

@@ -1,11 +1,11 @@
 package io.freshet.worker;
 
-import io.freshet.core.storage.RowMapView;
 import io.freshet.controller.placement.Run;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.storage.RowMapView;
 import io.freshet.dataflow.TableInput;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
@@ -121,8 +121,8 @@ final class StepInput {
     private final List<Feed<RowStream>> snapshotFeeds = new ArrayList<>();
 
     private final Map<Long, Long> tableRows;
-private double scannedRows;
-private Moment last;
+    private double scannedRows;
+    private Moment last;
 
     StepInput(Env env, SourceChanges logs, List<TableInput> inputs, KeyRange range, Run run, Listener listener) {
         Moment start = run.start();
@@ -134,7 +134,7 @@ private Moment last;
         this.passBytes = Math.clamp(env.mapMemoryBytes() / 16, 1, (long) SLICE_PASS_BYTES * Math.max(slices, 2));
         this.listener = listener;
         this.last = start;
-this.tableRows = run.tableRows();
+        this.tableRows = run.tableRows();
         this.waits = Stage.GATE.recorder(env);
         // A source whose tables were all optimised away is still in the frontier, so it is still gated.
         for (String source : start.frontier().withoutTime().sources()) {
@@ -271,11 +271,11 @@ this.tableRows = run.tableRows();
                     SourceReader.connect(env, source).open(selection, narrowing),
                     passBytes * SLICES_A_SNAPSHOT / Math.min(parts, SLICES_A_SNAPSHOT));
             snapshotFeeds.add(feed);
-feed.place = keys.index() * RowMapView.END / keys.count();
+            feed.place = keys.index() * RowMapView.END / keys.count();
             feed.stream.snapshot(fill.moment.frontier().position(source), feed.sink(fill, () -> {
                 feed.reached((keys.index() + 1) * RowMapView.END / keys.count());
-feed.stream.close();
-snapshotFeeds.remove(feed);
+                feed.stream.close();
+                snapshotFeeds.remove(feed);
                 if (snapshotFeeds.isEmpty()) {
                     readSnapshot(fill, input + 1);
                 }
@@ -344,8 +344,8 @@ snapshotFeeds.remove(feed);
         S stream;
         long bufferedBytes;
 
-/** How far its snapshot has come, if it reads one. */
-long place;
+        /** How far its snapshot has come, if it reads one. */
+        long place;
 
         /** Whether part of the oldest read has come. */
         boolean midRead;
@@ -362,7 +362,8 @@ long place;
         }
 
         void reached(long further) {
-            long rows = tableRows.getOrDefault(inputs.get(inputOfTable[0]).table().id(), 0L);
+            long rows =
+                    tableRows.getOrDefault(inputs.get(inputOfTable[0]).table().id(), 0L);
             scannedRows += (double) rows * (double) (further - place) / RowMapView.END;
             place = further;
         }

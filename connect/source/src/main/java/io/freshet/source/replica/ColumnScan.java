@@ -63,8 +63,11 @@ final class ColumnScan {
     private void give(Passed passed, long from, long to) {
         BitSet mayBeHidden = placesAbove(from, to, passed.rows.size());
         int count = passed.rows.size();
-        // All rows are put together before any is copied, since a load that spans two recent stores has to wait for both.
-        int mostBytes = Arrays.stream(passed.columns).mapToInt(column -> column.mostBytesOf(count)).sum();
+        // All rows are put together before any is copied, since a load that spans two recent stores has to wait for
+        // both.
+        int mostBytes = Arrays.stream(passed.columns)
+                .mapToInt(column -> column.mostBytesOf(count))
+                .sum();
         byte[] rows = new byte[mostBytes];
         int[] starts = new int[count + 1];
         for (int i = 0; i < count; i++) {
@@ -74,7 +77,9 @@ final class ColumnScan {
             int at = passed.rows.getInt(i);
             long hash = passed.keys.bytes(at).hash();
             long place = Slice.placeOf(hash);
-            if (place >= from && place < to && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
+            if (place >= from
+                    && place < to
+                    && !(mayBeHidden.get(bitOf(place)) && above.decides(passed.keys.bytes(at)))) {
                 output.addProjected(table, hash, rows, starts[i], starts[i + 1] - starts[i]);
             }
         }

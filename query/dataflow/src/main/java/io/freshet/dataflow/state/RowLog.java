@@ -124,7 +124,9 @@ final class RowLog {
     void inOrder(Visitor visitor) {
         for (int from = 0, to = 0, ahead = 0; from < size; from = to) {
             to = endOfTies(from, size);
-if (to > ahead) { ahead = touch(ahead, Math.min(size, to + TOUCHED_TOGETHER)); }
+            if (to > ahead) {
+                ahead = touch(ahead, Math.min(size, to + TOUCHED_TOGETHER));
+            }
             sortTiesInto(from, to, KeySearch.ROW_AT, visitor);
         }
     }

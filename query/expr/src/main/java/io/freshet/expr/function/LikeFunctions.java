@@ -59,9 +59,9 @@ final class LikeFunctions {
             }
             if (symbol == '%') {
                 if (++p == pattern.length) {
-return true;
-}
-retryPattern = p;
+                    return true;
+                }
+                retryPattern = p;
                 retryText = t;
             } else if (symbol == '_') {
                 p++;

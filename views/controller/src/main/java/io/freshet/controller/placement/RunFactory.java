@@ -138,21 +138,25 @@ final class RunFactory {
                 .forEach(group -> group.members()
                         .forEach(member -> healths.put(member.run().id(), member.health())));
         // Only a fill gives the views to a new shard.
-        if (run.workers().size() > 1 || situation.config().shardMap().phase() == ShardMap.Phase.COPYING) { return plannedAlike(run, others);
+        if (run.workers().size() > 1 || situation.config().shardMap().phase() == ShardMap.Phase.COPYING) {
+            return plannedAlike(run, others);
         }
         return others.stream()
                 .filter(other -> canBeCopied(other, healths.get(other.id()), run.views()))
                 .min(Comparator.comparing(other -> healths.containsKey(other.id())
                         && healths.get(other.id()).leased()))
-                .map(run::copying).orElseGet(() -> plannedAlike(run, others));
+                .map(run::copying)
+                .orElseGet(() -> plannedAlike(run, others));
     }
 
     /** A group's plan follows from the sizes that its first run was stored with, until those no longer suit. */
     private Run plannedAlike(Run run, List<Run> others) {
         return others.stream()
-                .filter(other -> other.tableRows().keySet().equals(run.tableRows().keySet())
-                        && !isOutgrown(other)
-                        && other.takesCheckpoints(situation.config()) == run.takesCheckpoints(situation.config()))
+                .filter(other ->
+                        other.tableRows().keySet().equals(run.tableRows().keySet())
+                                && !isOutgrown(other)
+                                && other.takesCheckpoints(situation.config())
+                                        == run.takesCheckpoints(situation.config()))
                 .findFirst()
                 .map(other -> run.withTableRows(other.tableRows()))
                 .orElse(run);

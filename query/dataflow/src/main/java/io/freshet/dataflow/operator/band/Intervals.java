@@ -1,8 +1,6 @@
 package io.freshet.dataflow.operator.band;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.core.row.RowFormat;
-import java.util.function.Supplier;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
@@ -10,6 +8,8 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows with intervals, searched by a point: an interval tree whose nodes are the bit prefixes of sort keys, laid out in a
@@ -42,12 +42,12 @@ final class Intervals {
     private final ByteArrayList levelsKey = new ByteArrayList();
 
     private final int keyColumns;
-private final StateStore store;
+    private final StateStore store;
     private @Nullable Segments segments;
     private long searchesSinceChange;
 
     Intervals(int keyColumns, StateStore store) {
-this.keyColumns = keyColumns;
+        this.keyColumns = keyColumns;
         this.store = store;
         this.bag = store.sortedBag();
         this.cursor = bag.cursor();

@@ -75,11 +75,13 @@ final class Points {
 
     /** Adds an entry unless it has no key or that may have intervals, and says whether it did. */
     boolean addUnsorted(PackedRows entries, int row, long diff) {
-        if (entries.keyLength(row) == 0 || sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row))
-                != StateStore.NONE) {
+        if (entries.keyLength(row) == 0
+                || sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row))
+                        != StateStore.NONE) {
             return false;
         }
-        unsorted.addBlindly(entries.data(),
+        unsorted.addBlindly(
+                entries.data(),
                 entries.start(row),
                 entries.keyLength(row),
                 entries.length(row),

@@ -1,17 +1,18 @@
 package io.freshet.dataflow.operator.band;
 
+import io.freshet.dataflow.state.StateStore;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Collections;
-import java.util.function.Consumer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.ObjLongConsumer;
 import java.util.SortedSet;
-import io.freshet.dataflow.state.StateStore;
-import java.util.function.Supplier;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Remembers searches of {@link Intervals} while those don't change. Their bounds cut the values into segments, and all the points of one
  * segment lie in the same intervals. A bound or a point is a join key and then a sort key.
@@ -61,7 +62,8 @@ final class Segments {
         int from = 0;
         for (int to = bounds.length; from < to; ) {
             int middle = (from + to) >>> 1;
-            int order = Arrays.compareUnsigned(bounds[middle], 0, bounds[middle].length, point.elements(), 0, point.size());
+            int order =
+                    Arrays.compareUnsigned(bounds[middle], 0, bounds[middle].length, point.elements(), 0, point.size());
             if (order == 0) {
                 return 2 * middle + 1;
             }
