@@ -130,6 +130,11 @@ public final class SpillingMap implements RowMap {
         return old != null;
     }
 
+    @Override
+    public long addCount(long place, Slice key, long diff) {
+        return lower == null ? rows.addCount(place, key, diff) : RowMap.super.addCount(place, key, diff);
+    }
+
     /** Puts or removes an entry whose present value the caller knows, which saves looking for it on disk. */
     public void replace(Slice key, @Nullable Slice present, @Nullable Slice value) {
         if (lower != null) {

@@ -31,6 +31,7 @@ final class Page {
 
     private static final int FIRST_PLANNED_SHARE = 8;
     private static final int LONG_LENGTH = 0xFF;
+    private static final ThreadLocal<byte[]> PACKING = ThreadLocal.withInitial(() -> new byte[MAX_BYTES]);
 
     final int depth;
     /** The number of images that the map had given out when this page was made. */
@@ -147,8 +148,13 @@ final class Page {
 
     @Nullable
     Slice get(long place, Slice key) {
-        long slot = slots[find(place, key)];
-        return slot == FREE ? null : valueAt(offsetOf(slot));
+        return valueIn(find(place, key));
+    }
+
+    /** The value of a slot that {@link #find} gave. */
+    @Nullable
+    Slice valueIn(int index) {
+        return slots[index] == FREE ? null : valueAt(offsetOf(slots[index]));
     }
 
     /** Reads the memory that a lookup of this place starts with. The result means nothing. */
@@ -220,11 +226,33 @@ final class Page {
             return -1;
         }
         int removed = valueAt(offsetOf(slots[index])).length();
+        removeAt(index);
+        return removed;
+    }
+
+    void removeAt(int index) {
         vacate(index);
         if (liveBytes < records.length / 4) {
             compact(0);
         }
-        return removed;
+    }
+
+    /**
+     * Adds an entry whose key is not here. Where rows come and go all the time, each new array would outlive a collection and then
+     * die in the old generation, so this closes the gaps within the array if no image shares it.
+     */
+    void addReusingSpace(long place, Slice key, Slice value) {
+        int length = recordLength(key, value);
+        if (length > records.length - end
+                && sharedEnd == 0
+                && records.length <= MAX_BYTES
+                && length <= records.length - records.length / 8 - liveBytes) {
+            byte[] packed = PACKING.get();
+            packInto(packed);
+            System.arraycopy(packed, 0, records, 0, liveBytes);
+            end = liveBytes;
+        }
+        append(place, key, value);
     }
 
     void scan(long from, long to, Visitor visitor) {
@@ -265,7 +293,7 @@ final class Page {
     }
 
     /** The slot that holds the key, or else the free one at which the search ended. */
-    private int find(long place, Slice key) {
+    int find(long place, Slice key) {
         int mask = slots.length - 1;
         int index = homeOf(place);
         while (slots[index] != FREE

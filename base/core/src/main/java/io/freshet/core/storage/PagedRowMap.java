@@ -45,10 +45,7 @@ final class PagedRowMap extends PagedView implements RowMap {
     @Override
     public void put(Slice key, Slice value) {
         long place = key.place();
-        Page page = ownPage(place);
-        if (plannedEntries > 0) {
-            page.reserveIfNew(plannedEntries, plannedBytes);
-        }
+        Page page = pageToAddTo(place);
         int replaced = page.put(place, key, value);
         if (replaced < 0) {
             size++;
@@ -56,6 +53,39 @@ final class PagedRowMap extends PagedView implements RowMap {
         } else {
             byteSize += value.length() - replaced;
         }
+        splitIfFull(page, place);
+    }
+
+    @Override
+    public long addCount(long place, Slice key, long diff) {
+        Page page = pageToAddTo(place);
+        int index = page.find(place, key);
+        Slice old = page.valueIn(index);
+        long count = old == null ? diff : Math.addExact(RowCounts.decode(old), diff);
+        if (old != null) {
+            size--;
+            byteSize -= key.length() + old.length();
+            page.removeAt(index);
+        }
+        if (count != 0) {
+            Slice value = RowCounts.encode(count);
+            size++;
+            byteSize += key.length() + value.length();
+            page.addReusingSpace(place, key, value);
+            splitIfFull(page, place);
+        }
+        return count;
+    }
+
+    private Page pageToAddTo(long place) {
+        Page page = ownPage(place);
+        if (plannedEntries > 0) {
+            page.reserveIfNew(plannedEntries, plannedBytes);
+        }
+        return page;
+    }
+
+    private void splitIfFull(Page page, long place) {
         if (page.isFull() && page.depth < MAX_DEPTH) {
             split(page, place);
         }

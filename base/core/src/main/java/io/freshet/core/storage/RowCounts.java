@@ -5,6 +5,8 @@ import io.freshet.core.row.RowFormat;
 
 /** Rows with counts other than zero, to be read: a live {@link RowMultiset}, or an image of one. */
 public sealed class RowCounts permits RowMultiset {
+    private static final Slice ONE = newWord(1);
+
     private final RowMapView counts;
 
     RowCounts(RowMapView counts) {
@@ -77,7 +79,16 @@ public sealed class RowCounts permits RowMultiset {
         return out.build();
     }
 
-    private static long decode(Slice count) {
+    static Slice encode(long count) {
+        return count == 1 ? ONE : newWord(count);
+    }
+
+    private static Slice newWord(long count) {
+        byte[] word = new byte[RowFormat.SLACK];
+        return new Slice(word, 0, RowFormat.putWord(word, 0, count));
+    }
+
+    static long decode(Slice count) {
         return RowFormat.word(count.data(), count.offset());
     }
 }

@@ -19,6 +19,22 @@ public interface RowMap extends RowMapView {
     boolean remove(Slice key);
 
     /**
+     * In a map whose values are counts of one word, adds to that of the key, which has this place. An entry whose count reaches zero
+     * is removed, and one whose count would overflow is left as it is.
+     *
+     * @return the new count
+     */
+    default long addCount(long place, Slice key, long diff) {
+        long count = Math.addExact(RowCounts.of(this).count(key), diff);
+        if (count == 0) {
+            remove(key);
+        } else {
+            put(key, RowCounts.encode(count));
+        }
+        return count;
+    }
+
+    /**
      * The contents as they are now, for good. Taking an image copies one reference for every few hundred entries, and
      * it needs no closing.
      */

@@ -1,12 +1,10 @@
 package io.freshet.core.storage;
 
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowFormat;
 
 /** Rows with signed counts. A row whose count reaches zero is forgotten, so it also consolidates changes. */
 public final class RowMultiset extends RowCounts {
     private final RowMap counts;
-    private final byte[] encoded = new byte[RowFormat.SLACK];
 
     /** An empty multiset on the heap. */
     public RowMultiset() {
@@ -21,13 +19,12 @@ public final class RowMultiset extends RowCounts {
 
     /** Adds to a row's count, and returns the new count. The row may not be a slice that this multiset gave out. */
     public long add(Slice row, long diff) {
-        long count = Math.addExact(count(row), diff);
-        if (count == 0) {
-            counts.remove(row);
-        } else {
-            counts.put(row, new Slice(encoded, 0, RowFormat.putWord(encoded, 0, count)));
-        }
-        return count;
+        return add(row.place(), row, diff);
+    }
+
+    /** The same, for a row whose place is known. */
+    public long add(long place, Slice row, long diff) {
+        return counts.addCount(place, row, diff);
     }
 
     /** See {@link RowMap#prefetch}. */

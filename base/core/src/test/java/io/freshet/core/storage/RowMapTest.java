@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -90,6 +91,39 @@ class RowMapTest {
         assertThat(rows.isEmpty()).isTrue();
         rows.addAll(before.toBatch());
         assertThat(rows.count(key(1))).isEqualTo(-3);
+    }
+
+    @Test
+    void rowsThatComeAndGoLeaveImagesAndForksAlone() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<RowMap> maps = new ArrayList<>(List.of(RowMap.inMemory()));
+        List<Map<Slice, Long>> models = new ArrayList<>(List.of(new HashMap<>()));
+        List<Frozen> images = new ArrayList<>();
+        for (int step = 1; step <= 300_000; step++) {
+            int which = random.nextInt(maps.size());
+            Map<Slice, Long> model = models.get(which);
+            Slice row = key((long) random.nextInt(400) << 8 * random.nextInt(5));
+            long before = model.getOrDefault(row, 0L);
+            long after = random.nextBoolean() ? 0 : random.nextLong(-2, 3) << 20 * random.nextInt(3);
+            assertThat(maps.get(which).addCount(row.place(), row, after - before)).isEqualTo(after);
+            model.compute(row, (_, _) -> after == 0 ? null : after);
+            if (step % 70_000 == 0) {
+                maps.add(maps.get(which).fork());
+                models.add(new HashMap<>(model));
+            } else if (step % 10_000 == 0) {
+                images.add(frozenCounts(maps.get(which).image(), model));
+            }
+        }
+        for (int i = 0; i < maps.size(); i++) {
+            images.add(frozenCounts(maps.get(i), models.get(i)));
+        }
+        images.forEach(frozen -> assertHolds(frozen.image(), frozen.expected()));
+    }
+
+    private static Frozen frozenCounts(RowMapView map, Map<Slice, Long> counts) {
+        Map<Slice, Slice> expected = new HashMap<>();
+        counts.forEach((row, count) -> expected.put(row, key(count)));
+        return new Frozen(map, expected);
     }
 
     private static void assertHolds(RowMapView map, Map<Slice, Slice> expected) {
