@@ -19,6 +19,7 @@ import io.freshet.store.protocol.Result;
 import io.freshet.store.serve.Leadership;
 import io.freshet.store.shard.AppliedStep;
 import io.freshet.store.shard.History;
+import io.freshet.store.shard.HistoryFiles;
 import io.freshet.store.shard.Shard;
 import io.freshet.store.shard.ShardCheckpoint;
 import io.freshet.store.shard.ShardListener;
@@ -69,6 +70,7 @@ public final class StoreNode implements Node {
     }
 
     private void serve() {
+        new HistoryFiles(env, () -> shard).start();
         group.serve(Publishing.PROTOCOL, link -> leadership().acceptPublisher(link));
         group.serve(Feed.PROTOCOL, link -> leadership().acceptMirror(link));
         group.serve(Administration.CONTROL, link -> leadership().acceptController(link));

@@ -7,6 +7,7 @@ import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.HistoryFile;
 import io.freshet.store.shard.Lease;
 import io.freshet.store.shard.StoredView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -192,7 +193,14 @@ final class FeedSession implements Link.Listener<Feed.Request> {
 
     private void pump() {
         while (credit > 0 && !busy.isEmpty() && link.isWritable()) {
-            List<Feed.Item> items = nextBulk();
+            List<Feed.Item> items;
+            try {
+                items = nextBulk();
+            } catch (HistoryFile.GoneException _) {
+                // The mirror has stood still for long. It connects again, and is then offered only what is kept.
+                close();
+                return;
+            }
             if (!items.isEmpty()) {
                 credit--;
                 link.send(new Feed.Bulk(items));

@@ -6,6 +6,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.HistoryFile;
 import io.freshet.store.shard.Lineage.Transition;
 import io.freshet.store.shard.Shard;
 import io.freshet.store.shard.StoredView;
@@ -110,7 +111,7 @@ final class Follower {
         long start = version;
         List<Transition> missed =
                 start == 0 ? null : view.lineage().backTo(at -> at.seq() == start, at -> at.seq() < start);
-        transfer = missed == null ? snapshot(view, target) : replay(missed);
+        transfer = missed == null ? snapshot(view, target) : whileKept(view, replay(missed));
         version = target.seq();
         return transfer.next();
     }
@@ -135,14 +136,24 @@ final class Follower {
                         .filter(transition ->
                                 !endOf(transition).equals(transition.from().frontier()))
                         .toList();
-        recall = Pieces.of(wanted)
+        recall = whileKept(view, Pieces.of(wanted)
                 .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
                         .<Feed.Item>map(rows -> new Feed.EarlierPiece(handle, rows))
                         .followedBy(new Feed.Earlier(
                                 handle,
                                 transition.from().frontier(),
                                 transition.step().moment())))
-                .followedBy(new Feed.Recalled(handle, !wanted.isEmpty()));
+                .followedBy(new Feed.Recalled(handle, !wanted.isEmpty())));
+    }
+
+    /** History forgets the rows of a view that has left the shard, so what is left of them must not pass for its steps. */
+    private Pieces<Feed.Item> whileKept(@Nullable StoredView view, Pieces<Feed.Item> fromHistory) {
+        return fromHistory.map(item -> {
+            if (view != null && !view.equals(shard.directory().find(viewId))) {
+                throw new HistoryFile.GoneException();
+            }
+            return item;
+        });
     }
 
     private static Frontier endOf(Transition transition) {

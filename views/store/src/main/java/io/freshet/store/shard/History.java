@@ -4,13 +4,13 @@ import io.freshet.core.Moment;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.protocol.FencingToken;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every kept step of a shard, oldest first, and the limits on them. Age is measured between the moments' ticks, because
@@ -20,9 +20,13 @@ public final class History {
     private static final int SAVED_FRACTION = 4;
 
     private final Limits limits;
-    private final Deque<Kept> kept = new ArrayDeque<>();
+    private final Long2ObjectLinkedOpenHashMap<Kept> kept = new Long2ObjectLinkedOpenHashMap<>();
     private long byteSize;
     private long newestMicros;
+    private long evicted;
+
+    /** The number of the first step that a checkpoint has yet to finish with. Only one is written at a time. */
+    private long firstBeingSaved = Long.MAX_VALUE;
 
     /**
      * How much history a voter keeps.
@@ -60,11 +64,11 @@ public final class History {
 
     void append(Timeline timeline, AppliedStep step) {
         timeline.append(step);
-        kept.addLast(new Kept(timeline, step));
+        kept.put(evicted + kept.size(), new Kept(timeline, step));
         byteSize += step.byteSize();
         newestMicros = Math.max(newestMicros, step.moment().tickMicros());
-        while (kept.size() > 1 && isExpired(kept.getFirst().step)) {
-            byteSize -= kept.removeFirst().timeline.evictOldest().byteSize();
+        while (kept.size() > 1 && isExpired(kept.get(evicted).step)) {
+            byteSize -= kept.remove(evicted++).timeline.evictOldest().byteSize();
         }
     }
 
@@ -73,7 +77,7 @@ public final class History {
      * long as one of them, so saving every step would make a restart replay several times as much.
      */
     Saved save() {
-        List<AppliedStep> steps = kept.stream().map(Kept::step).toList();
+        List<AppliedStep> steps = kept.values().stream().map(Kept::step).toList();
         Map<FencingToken, Moment> leftOut = new HashMap<>();
         int first = 0;
         for (long bytes = byteSize; first < steps.size() && bytes > limits.maxBytes / SAVED_FRACTION; first++) {
@@ -84,7 +88,33 @@ public final class History {
             leftOut.put(step.token(), step.moment());
             bytes -= step.byteSize();
         }
+        firstBeingSaved = evicted + first;
         return new Saved(steps.subList(first, steps.size()), leftOut);
+    }
+
+    /** The checkpoint will read no more of its steps. */
+    void onSaved() {
+        firstBeingSaved = Long.MAX_VALUE;
+    }
+
+    boolean isSavingAnyBefore(long number) {
+        return firstBeingSaved < number;
+    }
+
+    long maxBytes() {
+        return limits.maxBytes;
+    }
+
+    /** How many steps have gone. Steps are numbered from 0 as they come, so this is the number of the oldest. */
+    long evicted() {
+        return evicted;
+    }
+
+    /** The step with this number, if it is kept and has the age. */
+    @Nullable
+    AppliedStep ifOlderThan(Duration age, long number) {
+        Kept found = kept.get(number);
+        return found != null && isOlderThan(found.step, age) ? found.step : null;
     }
 
     private boolean isExpired(AppliedStep step) {

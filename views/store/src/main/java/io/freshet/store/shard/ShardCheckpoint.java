@@ -28,6 +28,7 @@ public final class ShardCheckpoint implements Checkpoint {
 
     private final List<DiskMap> maps = new ArrayList<>();
     private final Pieces<CheckpointPart> parts;
+    private final Runnable onClose;
 
     public ShardCheckpoint(Shard shard) {
         List<Pieces<CheckpointPart>> sections = new ArrayList<>();
@@ -40,6 +41,12 @@ public final class ShardCheckpoint implements Checkpoint {
         shard.directory().all().forEach(view -> sections.add(lineage(view)));
         sections.add(Pieces.of(history.steps()).flatMap(ShardCheckpoint::step));
         parts = Pieces.concat(sections);
+        onClose = shard.history()::onSaved;
+    }
+
+    @Override
+    public void close() {
+        onClose.run();
     }
 
     @Override
