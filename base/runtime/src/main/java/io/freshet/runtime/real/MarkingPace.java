@@ -32,6 +32,7 @@ final class MarkingPace {
     private static final int COLLECTIONS_BEFORE_MIXED = 2;
 
     private final long crowdedBytes;
+    private final double leastGrowthBytes;
     private long leastBytes;
     private long lastBytesAfterMixed;
     private long collections;
@@ -39,7 +40,9 @@ final class MarkingPace {
     private long restUntil;
     private boolean isMarking;
 
-    MarkingPace(long maxBytes, long nowNanos) {
+    /** A node with a big young generation makes much garbage, and each cycle would cost it two more pauses. */
+    MarkingPace(long maxBytes, long youngBytes, long nowNanos) {
+        this.leastGrowthBytes = (double) Math.max(LEAST_GROWTH_BYTES, youngBytes / 3);
         this.crowdedBytes = (long) (CROWDED * maxBytes);
         this.restUntil = nowNanos + LEAST_REST_NANOS;
     }
@@ -54,7 +57,7 @@ final class MarkingPace {
         if (old == null || !jvm.getVMOption(THRESHOLD).getValue().equals(NEVER)) {
             return;
         }
-        MarkingPace pace = new MarkingPace(Runtime.getRuntime().maxMemory(), System.nanoTime());
+        MarkingPace pace = new MarkingPace(Runtime.getRuntime().maxMemory(), Long.parseLong(jvm.getVMOption("MaxNewSize").getValue()), System.nanoTime());
         Runnable mark = () -> {
             System.gc();
             pace.ended(old.getUsage().getUsed(), System.nanoTime());
@@ -86,7 +89,7 @@ final class MarkingPace {
         boolean isReclaiming = ++collections <= COLLECTIONS_BEFORE_MIXED || bytesAfterMixed != lastBytesAfterMixed;
         lastBytesAfterMixed = bytesAfterMixed;
         leastBytes = Math.min(leastBytes, oldBytes);
-        boolean isDue = oldBytes - leastBytes > Math.max(LEAST_GROWTH_BYTES, GROWTH * leastBytes)
+        boolean isDue = oldBytes - leastBytes > Math.max(leastGrowthBytes, GROWTH * leastBytes)
                 || oldBytes > crowdedBytes
                 || nowNanos - restUntil > 0;
         if (isMarking || isReclaiming || !isDue) {

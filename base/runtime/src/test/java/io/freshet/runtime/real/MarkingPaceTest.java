@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class MarkingPaceTest {
     private static final long SECOND = 1_000_000_000L;
 
-    private final MarkingPace pace = new MarkingPace(2000L << 20, 0);
+    private final MarkingPace pace = new MarkingPace(2000L << 20, 64 << 20, 0);
     private long afterMixed;
 
     private boolean young(long oldMb, long second) {

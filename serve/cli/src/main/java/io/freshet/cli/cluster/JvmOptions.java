@@ -88,10 +88,6 @@ final class JvmOptions {
         return List.of(
                 "-XX:ParallelGCThreads=" + Math.clamp(coresEach, 4, 16),
                 "-XX:MaxTenuringThreshold=1", // What outlasts a step is state.
-                // A fill's slow collections would grow the heap by a fifth of its limit, again and again, and the
-                // young generation would touch fresh memory each time. See journal/workers-at-work.md.
-                "-XX:+UnlockExperimentalVMOptions",
-                "-XX:G1ExpandByPercentOfAvailable=1",
                 "-XX:G1PeriodicGCInterval=120000");
     }
 
@@ -125,6 +121,10 @@ final class JvmOptions {
                 "-XX:GCTimeRatio=" + (isSmall ? 1 : 4),
                 "-XX:MinHeapFreeRatio=5",
                 "-XX:MaxHeapFreeRatio=20",
+                // A load's slow collections would grow the heap by a fifth of its limit, again and again, and the
+                // young generation would touch fresh memory each time. See journal/workers-at-work.md.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1ExpandByPercentOfAvailable=1",
                 // With these two, the node's MarkingPace decides when the old generation is collected.
                 "-XX:-G1UseAdaptiveIHOP",
                 "-XX:InitiatingHeapOccupancyPercent=100",
@@ -165,12 +165,16 @@ final class JvmOptions {
                         && config.nodes().size() <= QUIET_CONTROLLER_NODES)) {
             return FIRST_COMPILER;
         }
-        return machine.hasSpareCores()
-                ? List.of("-XX:CICompilerCount=" + (role == Role.WORKER || role == Role.CAPTURE ? BULK_COMPILERS : 3))
-                : List.of(
-                        "-XX:CICompilerCount=2",
-                        "-XX:FreqInlineSize=100",
-                        "-XX:MaxInlineLevel=6",
-                        "-XX:InlineSmallCode=1000");
+        boolean isBulk = role == Role.WORKER || role == Role.CAPTURE;
+        if (isBulk && machine.hasSpareCores()) {
+            return List.of("-XX:CICompilerCount=" + BULK_COMPILERS);
+        }
+        // Code that passes messages on is no faster for being inlined deeply, and takes twice as long to compile.
+        boolean scans = machine.hasSpareCores() && (role == Role.GATEWAY || role == Role.REPLICA);
+        return List.of(
+                "-XX:CICompilerCount=" + (machine.hasSpareCores() ? 3 : 2),
+                "-XX:FreqInlineSize=" + (scans ? 200 : 100),
+                "-XX:MaxInlineLevel=" + (scans ? 8 : 6),
+                "-XX:InlineSmallCode=1000");
     }
 }
