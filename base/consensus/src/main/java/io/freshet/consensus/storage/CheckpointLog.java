@@ -25,6 +25,7 @@ public final class CheckpointLog {
     private static final int BYTES_PER_SYNC = 2 << 20;
     private static final long SHORT_LOG_BYTES = 96 << 20;
     private static final int BYTES_PER_LOG_BYTE = 8;
+    private static final long REST_NANOS_PER_BYTE = 60;
     private static final int LOADING_STRETCH = 64;
     private static final long LOADING_LOG_BYTES = 2L << 30;
     private static final Duration REST = Duration.ofMillis(50);
@@ -81,6 +82,8 @@ public final class CheckpointLog {
     private List<DiskMap> opened = List.of();
 
     private long latestKey;
+    private long restingKey;
+    private long restUntil;
     private long draftId;
     private List<List<DiskMap.SavedFile>> draftFiles = List.of();
     private long draftBytes;
@@ -122,13 +125,19 @@ public final class CheckpointLog {
 
     /**
      * How much log makes the next checkpoint due. Replaying takes several times as long for each byte as loading, so the log
-     * may be as long as a small checkpoint, but only a part of a big one.
+     * may be as long as a small checkpoint, but only a part of a big one. A log that grows very fast is let grow for a while all
+     * the same, or checkpoints would take most when cores and disks are shortest.
      *
      * @param loading see {@link StateMachine#isLoading}
      */
     public long logBytesDue(long least, boolean loading) {
         long bytes = latest == null ? 0 : latest.bytes();
-        long due = Math.max(least, Math.min(bytes, SHORT_LOG_BYTES + bytes / BYTES_PER_LOG_BYTE));
+        if (latestKey != restingKey) {
+            restingKey = latestKey;
+            restUntil = env.nanoTime() + REST_NANOS_PER_BYTE * bytes;
+        }
+        long share = env.nanoTime() - restUntil < 0 ? bytes : SHORT_LOG_BYTES + bytes / BYTES_PER_LOG_BYTE;
+        long due = Math.max(least, Math.min(bytes, share));
         return loading
                 ? Math.max(due, Math.min(LOADING_LOG_BYTES, LOADING_STRETCH * Math.min(least, LOADING_LOG_BYTES)))
                 : due;

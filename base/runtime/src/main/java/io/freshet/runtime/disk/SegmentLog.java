@@ -2,6 +2,7 @@ package io.freshet.runtime.disk;
 
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,10 +36,17 @@ public final class SegmentLog {
         record Damaged() implements Page {}
     }
 
+    /** Where no commit waits, records gather for this long or to this size, and share one thread's wake-up and one write. */
+    private static final Duration GATHERING = Duration.ofMillis(50);
+
+    private static final long GATHERED_BYTES = 256 << 10;
+
     private final Env env;
+    private final long gatheredBytes;
     private final SegmentFiles files;
     private Round next = new Round();
     private boolean busy;
+    private boolean gathering;
     private long baseKey;
     private long lastKey;
     private long bytesOnDisk;
@@ -49,10 +57,12 @@ public final class SegmentLog {
         final List<Runnable> work = new ArrayList<>();
         final List<Runnable> callbacks = new ArrayList<>();
         boolean sync;
+        boolean isDue;
         long appendedBytes;
     }
 
-    private SegmentLog(Env env, SegmentFiles files) {
+    private SegmentLog(Env env, SegmentFiles files, long gatheredBytes) {
+        this.gatheredBytes = gatheredBytes;
         this.env = env;
         this.files = files;
         this.baseKey = files.baseKey();
@@ -67,12 +77,12 @@ public final class SegmentLog {
      * @param segmentBytes the size at which a new file is begun, and the unit in which space is freed; 16 MB is good
      */
     public static SegmentLog open(Env env, String folder, int segmentBytes) {
-        return openCompressing(env, folder, segmentBytes, Integer.MAX_VALUE);
+        return new SegmentLog(env, new SegmentFiles(env.disk(), folder, segmentBytes, Integer.MAX_VALUE), 0);
     }
 
-    /** Opens a log that compresses its records from some size on. That suits one which no commit waits for. */
+    /** Opens a log that compresses its records from some size on, and writes small ones together. That suits one which no commit waits for. */
     public static SegmentLog openCompressing(Env env, String folder, int segmentBytes, int compressedFromBytes) {
-        return new SegmentLog(env, new SegmentFiles(env.disk(), folder, segmentBytes, compressedFromBytes));
+        return new SegmentLog(env, new SegmentFiles(env.disk(), folder, segmentBytes, compressedFromBytes), GATHERED_BYTES);
     }
 
     /** The key after which every record is kept. It starts at 0, and may be lower after a restart than before. */
@@ -107,7 +117,20 @@ public final class SegmentLog {
         Entry entry = new Entry(key, payload, compressible);
         backlogBytes += Segment.sizeOf(entry);
         next.appendedBytes += Segment.sizeOf(entry);
-        submit(() -> files.append(entry));
+        next.work.add(() -> files.append(entry));
+        if (next.appendedBytes >= gatheredBytes) {
+            wake();
+        } else if (!gathering) {
+            gathering = true;
+            env.schedule(GATHERING, this::endGathering);
+        }
+    }
+
+    private void endGathering() {
+        gathering = false;
+        if (!next.work.isEmpty()) {
+            wake();
+        }
     }
 
     /** Calls back once everything before this call is durable. */
@@ -164,6 +187,7 @@ public final class SegmentLog {
     }
 
     private void wake() {
+        next.isDue = true;
         if (!busy) {
             busy = true;
             env.execute(this::runRound);
@@ -190,10 +214,10 @@ public final class SegmentLog {
         bytesOnDisk = size;
         backlogBytes -= round.appendedBytes;
         round.callbacks.forEach(Runnable::run);
-        if (next.work.isEmpty() && next.callbacks.isEmpty()) {
-            busy = false;
-        } else {
+        if (next.isDue) {
             runRound();
+        } else {
+            busy = false;
         }
     }
 }

@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryFilter {
     private static final int LONG_ROW_BYTES = 200;
+    private static final int MOST_REUSED_BYTES = 128 << 10;
     private static final LogEntry NOTHING = new LogEntry.Commits(new int[0], new byte[0], List.of());
 
     private final KeyRange range;
     private final Long2ObjectMap<BitSet> columns = new Long2ObjectLinkedOpenHashMap<>();
+    private final RowBuilder reused = new RowBuilder();
     private final RowBuilder oldRow = new RowBuilder();
     private final RowBuilder newRow = new RowBuilder();
 
@@ -61,7 +63,7 @@ final class EntryFilter {
 
     /** Moves the transactions' ends to where they are in the result. */
     private byte[] cut(byte[] changes, int[] ends) {
-        RowBuilder kept = new RowBuilder();
+        RowBuilder kept = changes.length <= MOST_REUSED_BYTES ? reused.clear() : new RowBuilder();
         int start = 0;
         for (int i = 0; i < ends.length; i++) {
             for (Changes change = new Changes(changes, start, ends[i]); change.next(); ) {

@@ -29,6 +29,7 @@ final class ReplicaLog {
     /** The pieces of a big transaction are above this, and ordinary batches of commits below. */
     private static final int COMPRESSED_FROM_BYTES = 64 << 10;
 
+    private static final int MANY_COMMITS = 100;
     private static final int PAGE_BYTES = 1 << 20;
     private static final long MARK_MICROS = 1_000_000;
     private static final long MARK_BYTES = 2 << 20;
@@ -105,7 +106,10 @@ final class ReplicaLog {
         Stored stored = new Stored(VERSION, wallMicros, entry);
         remember(stored);
 
-        segments.append(entry.point().sequence(), RECORDS.encode(stored), !(entry.entry() instanceof LogEntry.Load));
+        // A load is compressed already, and batches of many commits grow big just when cores are short.
+        boolean compressible = !(entry.entry() instanceof LogEntry.Load)
+                && !(entry.entry() instanceof LogEntry.Commits commits && commits.ends().length > MANY_COMMITS);
+        segments.append(entry.point().sequence(), RECORDS.encode(stored), compressible);
     }
 
     /** Forgets everything, and goes on after this point. */
