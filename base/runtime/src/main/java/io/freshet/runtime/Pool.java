@@ -18,6 +18,11 @@ public interface Pool {
     /** How many tasks can make progress at once. */
     int threads();
 
+    /** Whether the machine has lately had few cores to spare. Any thread may ask. */
+    default boolean isCrowded() {
+        return false;
+    }
+
     /** Has the task run, never inside this call. Any thread may call it. */
     void execute(Priority priority, Runnable task);
 }

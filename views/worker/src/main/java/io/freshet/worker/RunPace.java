@@ -12,6 +12,14 @@ final class RunPace {
     /** A standby would take a longer gap, and the step after it, for a holder that has stopped. */
     private static final Duration LONGEST_GAP = Duration.ofMillis(200);
 
+    /**
+     * Each step costs its stores, gateways and subscribers much the same however little it holds. So where cores are short, a run
+     * whose steps are not small takes fewer of them.
+     */
+    private static final int CROWDED_GAP_PER_STEP = 4;
+
+    private static final Duration LONGEST_CROWDED_GAP = Duration.ofMillis(80);
+
     private final Env env;
     private final Duration interval;
     private final long stepPercent;
@@ -27,7 +35,12 @@ final class RunPace {
 
     /** Takes the time that a step usually takes. */
     void observe(Duration step) {
-        gap = step.multipliedBy(100).dividedBy(stepPercent);
+        observe(step, env.pool().isCrowded());
+    }
+
+    void observe(Duration step, boolean isCrowded) {
+        long crowded = isCrowded ? Math.min(CROWDED_GAP_PER_STEP * step.toNanos(), LONGEST_CROWDED_GAP.toNanos()) : 0;
+        gap = Duration.ofNanos(Math.max(crowded, step.toNanos() * 100 / stepPercent));
     }
 
     /** Whether a step takes longer than moments are apart. */

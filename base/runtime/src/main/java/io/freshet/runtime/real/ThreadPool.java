@@ -31,6 +31,7 @@ final class ThreadPool implements Pool {
     }
 
     private final int threads = Runtime.getRuntime().availableProcessors();
+    private final MachineLoad load = new MachineLoad();
     private final Executor guard;
     private final ThreadPoolExecutor prompt;
     private final ThreadPoolExecutor bulk;
@@ -53,6 +54,11 @@ final class ThreadPool implements Pool {
     @Override
     public int threads() {
         return threads;
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return load.isCrowded();
     }
 
     @Override
