@@ -26,7 +26,11 @@ public record ColumnDef(
     }
 
     public static List<SqlType> types(List<ColumnDef> columns) {
-        return columns.stream().map(ColumnDef::type).toList();
+        SqlType[] types = new SqlType[columns.size()];
+        for (int i = 0; i < types.length; i++) {
+            types[i] = columns.get(i).type;
+        }
+        return List.of(types);
     }
 
     /** The ids of the labels of the enums among these types, which no type's equality looks at. */

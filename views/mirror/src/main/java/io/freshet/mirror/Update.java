@@ -15,6 +15,7 @@ public final class Update {
     private final Moment moment;
     private final List<RowBatch> changes;
     private final long arrivedNanos;
+    private final long heapBytes;
     private volatile @Nullable Encoded encoded;
 
     private record Encoded(
@@ -28,6 +29,7 @@ public final class Update {
         this.arrivedNanos = arrivedNanos;
         this.moment = moment;
         this.changes = changes;
+        this.heapBytes = LazyRows.heapBytes(changes);
     }
 
     /** The moment reached, restricted to the view's sources. A quiet stream may repeat a frontier. */
@@ -42,7 +44,7 @@ public final class Update {
 
     /** How much of the heap its changes take. Those of a very big update are read from disk, or filtered, when they are asked for. */
     public long heapBytes() {
-        return LazyRows.heapBytes(changes);
+        return heapBytes;
     }
 
     public boolean isStreamed() {

@@ -2,6 +2,7 @@ package io.freshet.gateway.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
@@ -19,12 +20,31 @@ public final class CopyEncoder implements RowEncoder {
 
     private final List<ColumnDef> columns;
     private final ValueType[] types;
+    private final Plain[] plain;
     private final CopyOptions options;
     private boolean signaturePending;
+
+    /** The commonest types, whose values go from the row to the text format with no object in between. */
+    private enum Plain {
+        INTEGER,
+        TEXT,
+        NO;
+
+        static Plain of(ColumnDef column) {
+            return switch (column.type().kind()) {
+                case INT2, INT4, INT8 -> INTEGER;
+                case TEXT, VARCHAR -> TEXT;
+                default -> NO;
+            };
+        }
+    }
 
     public CopyEncoder(List<ColumnDef> columns, CopyOptions options) {
         this.columns = columns;
         this.types = columns.stream().map(column -> ValueType.of(column.type())).toArray(ValueType[]::new);
+        this.plain = columns.stream()
+                .map(column -> options.format() == CopyOptions.Format.TEXT ? Plain.of(column) : Plain.NO)
+                .toArray(Plain[]::new);
         this.options = options;
     }
 
@@ -56,6 +76,10 @@ public final class CopyEncoder implements RowEncoder {
                 delimit(i, out);
                 if (row.isNull(i)) {
                     out.writeBytes(options.nullText());
+                } else if (plain[i] == Plain.INTEGER && row.tag(i) == RowFormat.WORD && row.word(i) >= 0) {
+                    writeDigits(row.word(i), out);
+                } else if (plain[i] == Plain.TEXT && row.tag(i) == RowFormat.BYTES) {
+                    escaped(row.data(), row.offset(i), row.offset(i) + row.length(i), out);
                 } else {
                     field(
                             types[i].formatUtf8(Datum.of(row, i)),
@@ -105,7 +129,7 @@ public final class CopyEncoder implements RowEncoder {
 
     private void field(byte[] text, boolean forceQuote, ByteBuf out) {
         if (options.format() == CopyOptions.Format.TEXT) {
-            escaped(text, out);
+            escaped(text, 0, text.length, out);
         } else if (forceQuote || needsQuotes(text)) {
             quoted(text, out);
         } else {
@@ -113,9 +137,22 @@ public final class CopyEncoder implements RowEncoder {
         }
     }
 
-    private void escaped(byte[] text, ByteBuf out) {
-        int copied = 0;
-        for (int i = 0; i < text.length; i++) {
+    /** No digit may be the text format's delimiter. */
+    private static void writeDigits(long number, ByteBuf out) {
+        int start = out.writerIndex();
+        int end = start + 1;
+        for (long rest = number; rest >= 10; rest /= 10) {
+            end++;
+        }
+        out.ensureWritable(end - start).writerIndex(end);
+        for (long rest = number; end > start; rest /= 10) {
+            out.setByte(--end, '0' + (int) (rest % 10));
+        }
+    }
+
+    private void escaped(byte[] text, int start, int end, ByteBuf out) {
+        int copied = start;
+        for (int i = start; i < end; i++) {
             byte b = text[i];
             boolean control = b >= '\b' && b <= '\r';
             if (control || b == '\\' || b == options.delimiter()) {
@@ -124,7 +161,7 @@ public final class CopyEncoder implements RowEncoder {
                 copied = i + 1;
             }
         }
-        out.writeBytes(text, copied, text.length - copied);
+        out.writeBytes(text, copied, end - copied);
     }
 
     private boolean needsQuotes(byte[] text) {

@@ -18,11 +18,16 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
 
     /** Whether a client that was promised these columns can't tell this shape's from them. */
     public boolean gives(List<ColumnDef> promised) {
-        return columns != null
-                && areAlike(ColumnDef.types(columns), ColumnDef.types(promised))
-                && IntStream.range(0, columns.size())
-                        .allMatch(i ->
-                                columns.get(i).name().equals(promised.get(i).name()));
+        if (columns == null || columns.size() != promised.size()) {
+            return false;
+        }
+        for (int i = 0; i < columns.size(); i++) {
+            ColumnDef own = columns.get(i);
+            if (!areAlike(own.type(), promised.get(i).type()) || !own.name().equals(promised.get(i).name())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** If this shape infers other types for parameters than these, what to declare so that their values keep their meaning. */
@@ -65,11 +70,6 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
                                         : parameters.get(i))
                                 .toList(),
                         columns);
-    }
-
-    private static boolean areAlike(List<SqlType> these, List<SqlType> those) {
-        return these.size() == those.size()
-                && IntStream.range(0, these.size()).allMatch(i -> areAlike(these.get(i), those.get(i)));
     }
 
     /** A client knows an enum by its OID, whatever its labels are. */

@@ -14,6 +14,11 @@ record HashedKey(KeyColumns columns) implements IndexKey {
         return (row, offset, out) -> append(columns.keyOf(row, offset, scratch), out);
     }
 
+    @Override
+    public boolean isHashed() {
+        return true;
+    }
+
     static Stretch stretchOf(Slice key) {
         ByteArrayList bytes = new ByteArrayList(Integer.BYTES);
         append(key, bytes);

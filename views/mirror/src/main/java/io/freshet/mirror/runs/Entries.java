@@ -9,6 +9,10 @@ import java.util.Arrays;
  */
 record Entries(Blocks blocks, long size) {
     static final int PER_BLOCK = 16;
+
+    /** Where many rows share a key, guessing gets nowhere. */
+    private static final int MOST_GUESSES = 6;
+
     static final int PLACE_BYTES = Integer.BYTES;
     static final int MOST_BYTES = IndexKey.MOST_BYTES + PLACE_BYTES;
 
@@ -91,8 +95,33 @@ record Entries(Blocks blocks, long size) {
                     return near;
                 }
             }
+            return search(bound, least, entries.blocks.count());
+        }
+
+        /** The same among hashes. Each block that is tried is a miss of the cache, and a few guesses replace most of the halving. */
+        long searchHashed(byte[] bound) {
+            int low = 0;
+            int high = entries.blocks.count();
+            long lowHash = 0;
+            long highHash = 1L << Integer.SIZE;
+            long wanted = wordAt(Arrays.copyOf(bound, Integer.BYTES), 0);
+            for (int guess = 0; guess < MOST_GUESSES && high - low > 1; guess++) {
+                int middle =
+                        Math.clamp(low + (wanted - lowHash) * (high - low) / (highHash - lowHash + 1), low + 1, high - 1);
+                if (moveTo((long) middle * PER_BLOCK).compareTo(bound) < 0) {
+                    low = middle;
+                    lowHash = wordAt(entry, 0);
+                } else {
+                    high = middle;
+                    highHash = wordAt(entry, 0);
+                }
+            }
+            return search(bound, (long) low * PER_BLOCK, high);
+        }
+
+        private long search(byte[] bound, long least, int endBlock) {
             int low = (int) (least / PER_BLOCK);
-            for (int high = entries.blocks.count(); high - low > 1; ) {
+            for (int high = endBlock; high - low > 1; ) {
                 int middle = (low + high) >>> 1;
                 if (moveTo((long) middle * PER_BLOCK).compareTo(bound) < 0) {
                     low = middle;
@@ -132,11 +161,15 @@ record Entries(Blocks blocks, long size) {
         }
 
         long place() {
-            long place = 0;
-            for (int i = length - PLACE_BYTES; i < length; i++) {
-                place = place << Byte.SIZE | (entry[i] & 0xFF);
+            return wordAt(entry, length - PLACE_BYTES);
+        }
+
+        private static long wordAt(byte[] bytes, int start) {
+            long word = 0;
+            for (int i = start; i < start + Integer.BYTES; i++) {
+                word = word << Byte.SIZE | (bytes[i] & 0xFF);
             }
-            return place;
+            return word;
         }
 
         byte[] copy() {

@@ -14,4 +14,9 @@ public interface IndexKey {
     }
 
     Encoder newEncoder();
+
+    /** Whether the first four bytes of the keys are a hash, so that a search can guess where an entry is. */
+    default boolean isHashed() {
+        return false;
+    }
 }
