@@ -27,6 +27,7 @@ public final class Ticks {
     private int requests;
     private int changesOfClient;
     private long lastClient;
+    private boolean alternates;
 
     /** How many requests a window had without ticks, or 0 while there are none. */
     private double freeRequests;
@@ -46,7 +47,8 @@ public final class Ticks {
     /** Counts a request. Those that follow each other's answers must name the same client. */
     public void note(long client) {
         requests++;
-        changesOfClient += client == lastClient ? 0 : 1;
+        alternates = client != lastClient;
+        changesOfClient += alternates ? 1 : 0;
         lastClient = client;
     }
 
@@ -64,6 +66,16 @@ public final class Ticks {
             }
         }
         return freeRequests == 0 ? 0 : tickNanos;
+    }
+
+    /** Whether the last two requests were those of different clients. */
+    public boolean alternates() {
+        return alternates;
+    }
+
+    /** Whether ticks have cut the rate twice in a row, so that the clients must be waiting for each answer. */
+    public boolean slowClients() {
+        return restNanos > 4 * FIRST_REST_NANOS;
     }
 
     /** Whether a fall in the rate may be a pause of the answers, for which the next window will make up. */

@@ -91,7 +91,13 @@ final class InputReader {
     }
 
     private <T extends Input> List<T> only(Class<T> kind) {
-        return inputs.stream().filter(kind::isInstance).map(kind::cast).toList();
+        List<T> found = new ArrayList<>(1);
+        for (Input input : inputs) {
+            if (kind.isInstance(input)) {
+                found.add(kind.cast(input));
+            }
+        }
+        return found;
     }
 
     boolean isReadAtPrimary(Input.Table table) {
@@ -99,6 +105,9 @@ final class InputReader {
     }
 
     private @Nullable String choosePrimary() {
+        if (tables.isEmpty()) {
+            return null;
+        }
         List<String> sources =
                 tables.stream().map(Input.Table::source).distinct().toList();
         if (sources.size() == 1
@@ -372,16 +381,15 @@ final class InputReader {
                                 at == null || isToldToWait(input.view())
                                         ? null
                                         : at.moment().frontier(),
-                                job.await(
-                                        at == null
-                                                ? cluster.mirror()
-                                                        .read(
-                                                                input.view(),
-                                                                filter,
-                                                                input.wanted(limit),
-                                                                cluster.atLeast(names, scope.minFrontier()))
-                                                : at.pin().read(input.view(), filter, input.wanted(limit)))))
+                                cluster.readConvoy().add(job.await(askMirror(input, filter, at)), cluster.env().nanoTime())))
                 .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
+    }
+
+    private CompletableFuture<ViewRows> askMirror(Input.View input, Expr filter, Snapshot.@Nullable Pinned at) {
+        return at == null
+                ? cluster.mirror()
+                        .read(input.view(), filter, input.wanted(limit), cluster.atLeast(names, scope.minFrontier()))
+                : at.pin().read(input.view(), filter, input.wanted(limit));
     }
 
     private boolean isStalled(ViewDef view) {

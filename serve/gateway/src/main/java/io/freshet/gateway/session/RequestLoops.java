@@ -13,14 +13,21 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class RequestLoops {
     private static final Duration PERIOD = Duration.ofMillis(250);
-    private static final double BUSY_SHARE = 0.7;
-    private static final double ROOMY_SHARE = 0.55;
+    private static final double BUSY_SHARE = 0.85;
+    private static final double ROOMY_SHARE = 0.75;
+
+    /** One busy period may be only a pause of the collector or of the machine. */
+    private static final int PERIODS_BEFORE_GROWING = 2;
+
     private static final int PERIODS_BEFORE_SHRINKING = 20;
 
     /** A loop with many commits under way spaces its turns, at a cost that is small beside their wait for the disks. */
     private static final long SPACING_NANOS_PER_COMMIT = 25_000;
 
     private static final long MOST_SPACING_NANOS = 1_500_000;
+
+    /** Readers that wait for each answer are slowed by a queue long before their loop is full. */
+    private static final int HURRIED_WEIGHT = 2;
 
     private final List<SqlServer> servers;
 
@@ -32,7 +39,12 @@ public final class RequestLoops {
 
     private volatile int used = 1;
     private long judgedAt;
-    private int roomyPeriods;
+    private int busyPeriods;
+
+    /** The periods since the loops were last found enough or too many, and their load in all. */
+    private int periods;
+
+    private double summedCores;
 
     /** Starts to watch the servers' load, from {@code env}. */
     public RequestLoops(Env env, List<SqlServer> servers) {
@@ -45,12 +57,13 @@ public final class RequestLoops {
         });
     }
 
-    /** How far apart the turns of a server's loop should be. Ask on that loop. */
-    public static long spacingNanos(SqlServer server) {
+    /** How long a server's loop should yet stay away from its sockets, so long after its last look. Ask on that loop. */
+    public static long pauseNanos(SqlServer server, long awayNanos) {
         Cluster cluster = server.cluster();
-        return Math.max(
-                server.ticks().nanos(cluster.env().nanoTime()),
-                Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * cluster.unansweredWrites()));
+        long now = cluster.env().nanoTime();
+        long forCommits = Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * cluster.unansweredWrites());
+        long spacing = Math.max(server.ticks().nanos(now), forCommits);
+        return spacing > 0 ? spacing - awayNanos : cluster.readConvoy().pauseNanos(now, server.ticks().alternates());
     }
 
     /** Where the session with this number belongs just now. Any thread may ask. */
@@ -61,10 +74,13 @@ public final class RequestLoops {
     private void askForReadings() {
         for (int i = 0; i < used; i++) {
             int index = i;
-            NettyEnv loop = (NettyEnv) servers.get(index).cluster().env();
+            SqlServer server = servers.get(index);
+            NettyEnv loop = (NettyEnv) server.cluster().env();
             loop.execute(() -> {
                 long reading = loop.busyNanos();
-                busyNanos.addAndGet(readings[index] == 0 ? 0 : reading - readings[index]);
+                boolean isHurried = server.ticks().slowClients() && server.cluster().unansweredWrites() == 0;
+                long nanos = readings[index] == 0 ? 0 : reading - readings[index];
+                busyNanos.addAndGet(isHurried ? HURRIED_WEIGHT * nanos : nanos);
                 readings[index] = reading;
             });
         }
@@ -73,13 +89,20 @@ public final class RequestLoops {
     private void judge(long now) {
         double cores = (double) busyNanos.getAndSet(0) / Math.max(PERIOD.toNanos(), now - judgedAt);
         judgedAt = now;
-        roomyPeriods = cores < ROOMY_SHARE * (used - 1) ? roomyPeriods + 1 : 0;
         int loops = used;
-        if (cores > BUSY_SHARE * loops && loops < servers.size()) {
-            used = loops + 1;
-        } else if (roomyPeriods >= PERIODS_BEFORE_SHRINKING) {
-            roomyPeriods = 0;
-            used = loops - 1;
+        busyPeriods = cores > BUSY_SHARE * loops ? busyPeriods + 1 : 0;
+        summedCores += cores;
+        periods++;
+        if (busyPeriods >= PERIODS_BEFORE_GROWING) {
+            use(Math.min(loops + 1, servers.size()));
+        } else if (periods == PERIODS_BEFORE_SHRINKING) {
+            use(summedCores / periods < ROOMY_SHARE * (loops - 1) ? loops - 1 : loops);
         }
+    }
+
+    private void use(int loops) {
+        used = Math.max(1, loops);
+        periods = 0;
+        summedCores = 0;
     }
 }
