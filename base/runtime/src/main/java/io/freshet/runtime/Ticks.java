@@ -27,7 +27,6 @@ public final class Ticks {
     private int requests;
     private int changesOfClient;
     private long lastClient;
-    private boolean alternates;
 
     /** How many requests a window had without ticks, or 0 while there are none. */
     private double freeRequests;
@@ -47,8 +46,7 @@ public final class Ticks {
     /** Counts a request. Those that follow each other's answers must name the same client. */
     public void note(long client) {
         requests++;
-        alternates = client != lastClient;
-        changesOfClient += alternates ? 1 : 0;
+        changesOfClient += client == lastClient ? 0 : 1;
         lastClient = client;
     }
 
@@ -66,11 +64,6 @@ public final class Ticks {
             }
         }
         return freeRequests == 0 ? 0 : tickNanos;
-    }
-
-    /** Whether the last two requests were those of different clients. */
-    public boolean alternates() {
-        return alternates;
     }
 
     /** Whether ticks have cut the rate twice in a row, so that the clients must be waiting for each answer. */

@@ -33,6 +33,7 @@ class TicksTest {
             return Math.max(0, due[0] + Math.max(0, pauseLeft) - now);
         };
         assertThat(shareInTicks(60, 100, answers)).isGreaterThan(0.9);
+        assertThat(ticks.slowClients()).isFalse();
     }
 
     @Test
@@ -51,6 +52,7 @@ class TicksTest {
         long roundTrip = 3_500_000;
         assertThat(shareInTicks(60, clients, tick -> Math.max(roundTrip, tick) / clients))
                 .isLessThan(0.05);
+        assertThat(ticks.slowClients()).isTrue();
     }
 
     @Test

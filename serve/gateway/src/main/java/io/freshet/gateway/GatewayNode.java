@@ -89,7 +89,7 @@ public final class GatewayNode implements Node {
                 NettyEnv loop = env.fork(name + "-" + i);
                 Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, targets);
                 SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, tick);
-                loop.spaceTurns(away -> RequestLoops.pauseNanos(server, away));
+                loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
             }
             return new RequestLoops(env, servers);

@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class NettyEnv implements Env {
     private final AtomicBoolean draining = new AtomicBoolean();
     private @Nullable OwnDelays ownDelays;
     private volatile boolean closed;
-    private volatile LongUnaryOperator turnSpacing = _ -> 0;
+    private volatile LongSupplier turnSpacing = () -> 0;
 
     NettyEnv(Host host, String name) {
         this(host, name, false);
@@ -61,7 +61,7 @@ public final class NettyEnv implements Env {
         DefaultThreadFactory threads = new DefaultThreadFactory(host.self.name() + "/" + name, true);
         AtomicReference<SpacedTurns> made = new AtomicReference<>();
         this.loop = new MultiThreadIoEventLoopGroup(1, threads, executor -> {
-                    made.set(new SpacedTurns(Sockets.ioHandler().newHandler(executor), away -> turnSpacing.applyAsLong(away)));
+                    made.set(new SpacedTurns(Sockets.ioHandler().newHandler(executor), () -> turnSpacing.getAsLong()));
                     return made.get();
                 })
                 .next();
@@ -88,8 +88,8 @@ public final class NettyEnv implements Env {
         return loop;
     }
 
-    /** Given the nanoseconds since the loop last looked at its sockets, this says how many more to wait. It is asked in every turn. */
-    public void spaceTurns(LongUnaryOperator nanos) {
+    /** Has the loop look at its sockets no oftener than this says, in nanoseconds. It is asked on the loop, in every turn. */
+    public void spaceTurns(LongSupplier nanos) {
         turnSpacing = nanos;
     }
 

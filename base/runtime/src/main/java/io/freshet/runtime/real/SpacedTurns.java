@@ -5,7 +5,7 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +18,14 @@ final class SpacedTurns implements IoHandler {
     private static final long LEAST_PAUSE_NANOS = 100_000;
 
     private final IoHandler sockets;
-    private final LongUnaryOperator pauseNanos;
+    private final LongSupplier spacingNanos;
     private volatile @Nullable Thread pausing;
     private long lookedAt = System.nanoTime();
     private long idleNanos;
 
-    SpacedTurns(IoHandler sockets, LongUnaryOperator pauseNanos) {
+    SpacedTurns(IoHandler sockets, LongSupplier spacingNanos) {
         this.sockets = sockets;
-        this.pauseNanos = pauseNanos;
+        this.spacingNanos = spacingNanos;
     }
 
     /** For how long the loop has had nothing to do, or has paused. Ask on the loop. */
@@ -42,24 +42,24 @@ final class SpacedTurns implements IoHandler {
     }
 
     private int turn(IoHandlerContext context) {
-        long pause = pause();
-        if (pause >= LEAST_PAUSE_NANOS) {
-            pausing = Thread.currentThread();
-            if (context.canBlock()) {
-                LockSupport.parkNanos(Math.min(pause, context.delayNanos(System.nanoTime())));
+        long spacing = spacingNanos.getAsLong();
+        if (spacing >= LEAST_PAUSE_NANOS) {
+            long pause = lookedAt + spacing - System.nanoTime();
+            if (pause >= LEAST_PAUSE_NANOS) {
+                pausing = Thread.currentThread();
+                if (context.canBlock()) {
+                    LockSupport.parkNanos(Math.min(pause, context.delayNanos(System.nanoTime())));
+                }
+                pausing = null;
+                long now = System.nanoTime();
+                if (lookedAt + spacing - now >= LEAST_PAUSE_NANOS && context.delayNanos(now) >= LEAST_PAUSE_NANOS) {
+                    // Only a task has come. A look now would find a request whose answer would bring the next task.
+                    return 0;
+                }
             }
-            pausing = null;
-            if (pause() >= LEAST_PAUSE_NANOS && context.delayNanos(System.nanoTime()) >= LEAST_PAUSE_NANOS) {
-                // Only a task has come. A look now would find a request whose answer would bring the next task.
-                return 0;
-            }
+            lookedAt = System.nanoTime();
         }
-        lookedAt = System.nanoTime();
         return sockets.run(context);
-    }
-
-    private long pause() {
-        return pauseNanos.applyAsLong(System.nanoTime() - lookedAt);
     }
 
     @Override

@@ -69,7 +69,6 @@ public final class Cluster {
     private final Function<ClusterConfig, SourceAdmin> admins;
     private final SinkAdmin sinkAdmin;
     private final FailingRows failingRows = new FailingRows(this);
-    private final ReadConvoy readConvoy = new ReadConvoy();
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
     private final History history;
@@ -130,10 +129,6 @@ public final class Cluster {
 
     public FailingRows failingRows() {
         return failingRows;
-    }
-
-    public ReadConvoy readConvoy() {
-        return readConvoy;
     }
 
     public StoppedReads stoppedReads() {

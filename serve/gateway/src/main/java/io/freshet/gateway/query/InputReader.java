@@ -381,7 +381,7 @@ final class InputReader {
                                 at == null || isToldToWait(input.view())
                                         ? null
                                         : at.moment().frontier(),
-                                cluster.readConvoy().add(job.await(askMirror(input, filter, at)), cluster.env().nanoTime())))
+                                job.await(askMirror(input, filter, at))))
                 .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
     }
 

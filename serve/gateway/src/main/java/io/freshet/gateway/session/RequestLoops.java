@@ -57,13 +57,12 @@ public final class RequestLoops {
         });
     }
 
-    /** How long a server's loop should yet stay away from its sockets, so long after its last look. Ask on that loop. */
-    public static long pauseNanos(SqlServer server, long awayNanos) {
+    /** How far apart the turns of a server's loop should be. Ask on that loop. */
+    public static long spacingNanos(SqlServer server) {
         Cluster cluster = server.cluster();
-        long now = cluster.env().nanoTime();
-        long forCommits = Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * cluster.unansweredWrites());
-        long spacing = Math.max(server.ticks().nanos(now), forCommits);
-        return spacing > 0 ? spacing - awayNanos : cluster.readConvoy().pauseNanos(now, server.ticks().alternates());
+        return Math.max(
+                server.ticks().nanos(cluster.env().nanoTime()),
+                Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * cluster.unansweredWrites()));
     }
 
     /** Where the session with this number belongs just now. Any thread may ask. */
