@@ -45,7 +45,7 @@ import java.util.function.Function;
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
     /** A commit waits for one on its way to the source, and for one on its way back. A read waits only once. */
-    private static final Duration COMMIT_TICK = Duration.ofMillis(3);
+    private static final Duration COMMIT_TICK = Duration.ofMillis(2);
 
     private static final Duration READ_TICK = Duration.ofMillis(6);
 

@@ -42,7 +42,7 @@ final class MarkingPace {
 
     /** A node with a big young generation makes much garbage, and each cycle would cost it two more pauses. */
     MarkingPace(long maxBytes, long youngBytes, long nowNanos) {
-        this.leastGrowthBytes = (double) Math.max(LEAST_GROWTH_BYTES, youngBytes / 3);
+        this.leastGrowthBytes = (double) Math.max(LEAST_GROWTH_BYTES, youngBytes / 2);
         this.crowdedBytes = (long) (CROWDED * maxBytes);
         this.restUntil = nowNanos + LEAST_REST_NANOS;
     }

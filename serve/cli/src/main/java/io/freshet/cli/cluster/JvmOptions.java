@@ -141,7 +141,7 @@ final class JvmOptions {
             // collection than whenever they have changed, and a smaller young generation would shorten no pause.
             options.addAll(List.of(
                     "-XX:-G1UseConcRefinement",
-                    "-Xms" + (youngMb + 64) + "m",
+                    "-Xms" + youngMb * 5 / 2 + "m", // With less, what is live crowds the young generation out.
                     "-XX:NewSize=" + youngMb + "m",
                     "-XX:ParallelGCThreads=8"));
         }
