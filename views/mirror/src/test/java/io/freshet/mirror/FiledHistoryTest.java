@@ -21,7 +21,13 @@ class FiledHistoryTest {
     private final StoreCluster cluster = new StoreCluster(
             1,
             1,
-            Map.of("store.history_seconds", 20L, "store.history_bytes", 4_000_000L, "consensus.checkpoint_bytes", 100_000L));
+            Map.of(
+                    "store.history_seconds",
+                    20L,
+                    "store.history_bytes",
+                    4_000_000L,
+                    "consensus.checkpoint_bytes",
+                    100_000L));
 
     @BeforeEach
     void start() {
@@ -96,7 +102,10 @@ class FiledHistoryTest {
     }
 
     private double filedBytes() {
-        return cluster.metrics(cluster.leader(1).name()).get("freshet.store.history.filed.bytes").gauge().value();
+        return cluster.metrics(cluster.leader(1).name())
+                .get("freshet.store.history.filed.bytes")
+                .gauge()
+                .value();
     }
 
     private Dispatcher current() {

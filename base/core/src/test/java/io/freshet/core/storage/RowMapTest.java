@@ -102,10 +102,11 @@ class RowMapTest {
         for (int step = 1; step <= 300_000; step++) {
             int which = random.nextInt(maps.size());
             Map<Slice, Long> model = models.get(which);
-            Slice row = key((long) random.nextInt(400) << 8 * random.nextInt(5));
+            Slice row = key((long) random.nextInt(400) << (8 * random.nextInt(5)));
             long before = model.getOrDefault(row, 0L);
-            long after = random.nextBoolean() ? 0 : random.nextLong(-2, 3) << 20 * random.nextInt(3);
-            assertThat(maps.get(which).addCount(row.place(), row, after - before)).isEqualTo(after);
+            long after = random.nextBoolean() ? 0 : random.nextLong(-2, 3) << (20 * random.nextInt(3));
+            assertThat(maps.get(which).addCount(row.place(), row, after - before))
+                    .isEqualTo(after);
             model.compute(row, (_, _) -> after == 0 ? null : after);
             if (step % 70_000 == 0) {
                 maps.add(maps.get(which).fork());

@@ -82,7 +82,8 @@ public final class SegmentLog {
 
     /** Opens a log that compresses its records from some size on, and writes small ones together. That suits one which no commit waits for. */
     public static SegmentLog openCompressing(Env env, String folder, int segmentBytes, int compressedFromBytes) {
-        return new SegmentLog(env, new SegmentFiles(env.disk(), folder, segmentBytes, compressedFromBytes), GATHERED_BYTES);
+        return new SegmentLog(
+                env, new SegmentFiles(env.disk(), folder, segmentBytes, compressedFromBytes), GATHERED_BYTES);
     }
 
     /** The key after which every record is kept. It starts at 0, and may be lower after a restart than before. */

@@ -57,7 +57,10 @@ final class MarkingPace {
         if (old == null || !jvm.getVMOption(THRESHOLD).getValue().equals(NEVER)) {
             return;
         }
-        MarkingPace pace = new MarkingPace(Runtime.getRuntime().maxMemory(), Long.parseLong(jvm.getVMOption("MaxNewSize").getValue()), System.nanoTime());
+        MarkingPace pace = new MarkingPace(
+                Runtime.getRuntime().maxMemory(),
+                Long.parseLong(jvm.getVMOption("MaxNewSize").getValue()),
+                System.nanoTime());
         Runnable mark = () -> {
             System.gc();
             pace.ended(old.getUsage().getUsed(), System.nanoTime());

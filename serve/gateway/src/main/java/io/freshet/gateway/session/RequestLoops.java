@@ -77,7 +77,8 @@ public final class RequestLoops {
             NettyEnv loop = (NettyEnv) server.cluster().env();
             loop.execute(() -> {
                 long reading = loop.busyNanos();
-                boolean isHurried = server.ticks().slowClients() && server.cluster().unansweredWrites() == 0;
+                boolean isHurried =
+                        server.ticks().slowClients() && server.cluster().unansweredWrites() == 0;
                 long nanos = readings[index] == 0 ? 0 : reading - readings[index];
                 busyNanos.addAndGet(isHurried ? HURRIED_WEIGHT * nanos : nanos);
                 readings[index] = reading;

@@ -23,7 +23,8 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
         }
         for (int i = 0; i < columns.size(); i++) {
             ColumnDef own = columns.get(i);
-            if (!areAlike(own.type(), promised.get(i).type()) || !own.name().equals(promised.get(i).name())) {
+            if (!areAlike(own.type(), promised.get(i).type())
+                    || !own.name().equals(promised.get(i).name())) {
                 return false;
             }
         }

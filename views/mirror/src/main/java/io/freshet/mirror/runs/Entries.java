@@ -106,8 +106,8 @@ record Entries(Blocks blocks, long size) {
             long highHash = 1L << Integer.SIZE;
             long wanted = wordAt(Arrays.copyOf(bound, Integer.BYTES), 0);
             for (int guess = 0; guess < MOST_GUESSES && high - low > 1; guess++) {
-                int middle =
-                        Math.clamp(low + (wanted - lowHash) * (high - low) / (highHash - lowHash + 1), low + 1, high - 1);
+                int middle = Math.clamp(
+                        low + (wanted - lowHash) * (high - low) / (highHash - lowHash + 1), low + 1, high - 1);
                 if (moveTo((long) middle * PER_BLOCK).compareTo(bound) < 0) {
                     low = middle;
                     lowHash = wordAt(entry, 0);

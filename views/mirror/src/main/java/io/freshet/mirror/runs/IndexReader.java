@@ -47,7 +47,8 @@ public final class IndexReader {
     public Span find(Stretch stretch) {
         Span span = new Span(new long[cursors.length], new long[cursors.length]);
         for (int run = 0; run < cursors.length; run++) {
-            span.from[run] = key.isHashed() ? cursors[run].searchHashed(stretch.from()) : cursors[run].search(stretch.from(), 0);
+            span.from[run] =
+                    key.isHashed() ? cursors[run].searchHashed(stretch.from()) : cursors[run].search(stretch.from(), 0);
             span.to[run] = cursors[run].search(stretch.to(), span.from[run]);
         }
         return span;

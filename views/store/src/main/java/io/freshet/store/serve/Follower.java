@@ -136,14 +136,16 @@ final class Follower {
                         .filter(transition ->
                                 !endOf(transition).equals(transition.from().frontier()))
                         .toList();
-        recall = whileKept(view, Pieces.of(wanted)
-                .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
-                        .<Feed.Item>map(rows -> new Feed.EarlierPiece(handle, rows))
-                        .followedBy(new Feed.Earlier(
-                                handle,
-                                transition.from().frontier(),
-                                transition.step().moment())))
-                .followedBy(new Feed.Recalled(handle, !wanted.isEmpty())));
+        recall = whileKept(
+                view,
+                Pieces.of(wanted)
+                        .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
+                                .<Feed.Item>map(rows -> new Feed.EarlierPiece(handle, rows))
+                                .followedBy(new Feed.Earlier(
+                                        handle,
+                                        transition.from().frontier(),
+                                        transition.step().moment())))
+                        .followedBy(new Feed.Recalled(handle, !wanted.isEmpty())));
     }
 
     /** History forgets the rows of a view that has left the shard, so what is left of them must not pass for its steps. */

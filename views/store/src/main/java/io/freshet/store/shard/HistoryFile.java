@@ -58,7 +58,12 @@ public final class HistoryFile {
     }
 
     long bytesOf(LongPredicate views) {
-        return bytesOfViews.keySet().longStream().filter(views).map(bytesOfViews::get).sum();
+        return bytesOfViews
+                .keySet()
+                .longStream()
+                .filter(views)
+                .map(bytesOfViews::get)
+                .sum();
     }
 
     void close() {
