@@ -35,6 +35,14 @@ groups:
           summary: "{{ $value }} views have had no frontier for 10 minutes, so reads of them wait"
           description: "They are filling, or their store doesn't answer. The console says which."
 
+      - alert: FreshetSinkStalled
+        expr: min by (job, sink) (freshet_sink_stalled) == 1 unless on (job, sink) freshet_sink_stopped == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The target of sink {{ $labels.sink }} has not been current for 5 minutes"
+          description: "The console, or freshet.sinks, says what it waits for."
+
       - alert: FreshetViewFailing
         expr: max by (job, view) (freshet_view_failing) == 1
         for: 1m

@@ -1,5 +1,8 @@
 package io.freshet.connect.sinks;
 
+import io.freshet.expr.Exprs;
+import java.util.concurrent.Future;
+import io.freshet.plan.read.Wanted;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SinkDef;
 import io.freshet.storage.Storage;
@@ -12,6 +15,7 @@ import java.util.Objects;
 /** Runs the sinks that the controller leases to this gateway. While that is out of reach they run on, until a successor fences them. */
 public final class SinkHost {
     private static final Duration RENEWAL_PERIOD = Duration.ofMillis(100);
+private static final Duration STANDBY_PERIOD = Duration.ofSeconds(3);
     /** Of a gateway's memory for maps, the sinks' pending changes and counts of keys get this share. */
     private static final int MEMORY_SHARE = 4;
 
@@ -19,7 +23,8 @@ public final class SinkHost {
     private final Storage storage;
     private final Map<Long, SinkJob> jobs = new LinkedHashMap<>();
     private Map<Long, Long> tokens = Map.of();
-    private boolean isRenewing;
+    private List<Future<?>> standbyQuestions = List.of();
+private boolean isRenewing;
 
     private SinkHost(SinkEnv env) {
         this.env = env;
@@ -28,7 +33,11 @@ public final class SinkHost {
 
     /** Any thread may call it. */
     public static void start(SinkEnv env) {
-        env.loop().execute(() -> env.loop().every(RENEWAL_PERIOD, new SinkHost(env)::tick));
+        env.loop().execute(() -> {
+SinkHost host = new SinkHost(env);
+env.loop().every(RENEWAL_PERIOD, host::tick);
+env.loop().every(STANDBY_PERIOD, host::standBy);
+});
     }
 
     private void tick() {
@@ -46,7 +55,16 @@ public final class SinkHost {
         }
     }
 
-    private void reconcile() {
+    /** Keeps the other sinks' views mirrored, so that a takeover needn't fetch one first. */
+private void standBy() {
+ standbyQuestions.forEach(question -> question.cancel(false));
+ Catalog catalog = env.controller().catalog();
+ standbyQuestions = catalog.sinks().stream().filter(sink -> !sink.isStopped() && !jobs.containsKey(sink.id()))
+  .flatMap(sink -> catalog.viewOfRelation(sink.relation()).stream())
+  .<Future<?>>map(view -> env.mirror().explain(view, Exprs.TRUE, Wanted.ALL)).toList();
+}
+
+private void reconcile() {
         Catalog catalog = env.controller().catalog();
         for (SinkJob job : List.copyOf(jobs.values())) {
             long id = job.sink().id();

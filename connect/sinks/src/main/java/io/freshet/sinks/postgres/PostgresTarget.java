@@ -172,7 +172,7 @@ public final class PostgresTarget implements Target {
             if (isFirst) {
                 opened.staging().create();
             }
-            opened.staging().add(rows, types);
+            opened.staging().add(rows, columns);
         });
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.sinks.postgres;
 
+import java.util.Iterator;
+import io.freshet.connect.sinks.SinkColumns;
 import static io.freshet.sinks.postgres.TargetTable.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,11 +15,13 @@ import io.freshet.sinks.postgres.TargetTable.Column;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.postgresql.copy.CopyIn;
 
 /** Where a load's rows wait until all are there. It is unlogged, so it costs no WAL, no publication has it, and a crash empties it. */
 final class StagingTable {
-    private static final int SEND_BYTES = 64 << 10;
+    /** Enough to keep one server process busy. */
+    private static final int ENCODING_THREADS = 4;
 
     private final TargetConnection connection;
     private final TargetTable table;
@@ -58,22 +62,20 @@ final class StagingTable {
         connection.execute("DROP TABLE IF EXISTS " + name);
     }
 
-    void add(List<RowBatch> rows, List<ValueType> types) throws SQLException {
-        CopyIn copy = connection.copyIn("COPY " + name + " FROM STDIN");
-        ByteArrayList lines = new ByteArrayList(2 * SEND_BYTES);
-        RowReader row = new RowReader();
-        for (RowBatch batch : rows) {
-            for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
-                addLine(row.wrap(entry), types, lines);
-                if (lines.size() >= SEND_BYTES) {
-                    copy.writeToCopy(lines.elements(), 0, lines.size());
-                    lines.clear();
-                }
-            }
-        }
-        copy.writeToCopy(lines.elements(), 0, lines.size());
-        copy.endCopy();
-    }
+void add(List<RowBatch> rows, SinkColumns view) throws SQLException {
+ CopyFormat format = CopyFormat.between(view, table);
+ CopyIn copy = connection.copyIn("COPY " + name + " FROM STDIN" + (format.isBinary() ? " (FORMAT binary)" : ""));
+ send(format.header(), copy);
+ for (Iterator<ByteArrayList> encoded = rows.stream().gather(Gatherers.mapConcurrent(ENCODING_THREADS, format::encode)).iterator(); encoded.hasNext(); ) {
+  send(encoded.next(), copy);
+ }
+ send(format.trailer(), copy);
+ copy.endCopy();
+}
+
+private static void send(ByteArrayList data, CopyIn copy) throws SQLException {
+ copy.writeToCopy(data.elements(), 0, data.size());
+}
 
     /** Makes the table equal to it, and drops it. */
     void publish() throws SQLException, TargetException {
@@ -111,37 +113,5 @@ final class StagingTable {
                         ? "t.%1$s = s.%1$s"
                         : "ARRAY[t.%1$s] = ARRAY[s.%1$s] AND (t.%1$s IS NULL) = (s.%1$s IS NULL)")
                 .formatted(column.name());
-    }
-
-    private static void addLine(RowReader row, List<ValueType> types, ByteArrayList out) {
-        for (int column = 0; column < types.size(); column++) {
-            if (row.isNull(column)) {
-                out.add((byte) '\\');
-                out.add((byte) 'N');
-            } else {
-                addEscaped(types.get(column).formatUtf8(Datum.of(row, column)), out);
-            }
-            out.add((byte) (column + 1 < types.size() ? '\t' : '\n'));
-        }
-    }
-
-    private static void addEscaped(byte[] text, ByteArrayList out) {
-        int copied = 0;
-        for (int i = 0; i < text.length; i++) {
-            char escape = switch (text[i]) {
-                case '\\' -> '\\';
-                case '\t' -> 't';
-                case '\n' -> 'n';
-                case '\r' -> 'r';
-                default -> 0;
-            };
-            if (escape != 0) {
-                out.addElements(out.size(), text, copied, i - copied);
-                out.add((byte) '\\');
-                out.add((byte) escape);
-                copied = i + 1;
-            }
-        }
-        out.addElements(out.size(), text, copied, text.length - copied);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.e2e.sinks;
 
+import java.sql.SQLException;
 import static io.freshet.e2e.sinks.SinkTrial.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,12 +35,12 @@ class KafkaSinkTest {
                 "listener.security.protocol.map=CLIENTS:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:SASL_PLAINTEXT",
                 "sasl.enabled.mechanisms=PLAIN",
                 "listener.name.login.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_app='p\" w;d';");
-        trial = new SinkTrial(TestCluster.start(List.of("orders")));
+        trial = new SinkTrial(TestCluster.shared());
     }
 
     @AfterAll
-    static void stop() {
-        trial.cluster().close();
+    static void stop() throws SQLException {
+trial.dropSinks();
         broker.close();
     }
 
@@ -111,34 +112,34 @@ class KafkaSinkTest {
 
     @Test
     void sendsAPutOrATombstoneForEachChangedKey() throws Exception {
-        createSink("netted", 5);
+        createSink("keyed", 5);
         Frontier commit = Frontier.parse(trial.sql(
-                        "BEGIN; UPDATE orders.netted SET v = 'é\"' WHERE id = 1; DELETE FROM orders.netted WHERE id = 2; COMMIT",
+                        "BEGIN; UPDATE orders.keyed SET v = 'é\"' WHERE id = 1; DELETE FROM orders.keyed WHERE id = 2; COMMIT",
                         "SHOW freshet.last_commit")
                 .getFirst());
-        awaitEqual("netted", 1);
-        assertThat(records("netted"))
+        awaitEqual("keyed", 1);
+        assertThat(records("keyed"))
                 .hasSize(7)
                 .filteredOn(record -> Frontier.parse(new String(
                                 record.headers().lastHeader("freshet.frontier").value(), UTF_8))
                         .covers(commit))
                 .extracting(record -> record.key() + " " + record.value())
                 .containsExactlyInAnyOrder("{\"k\":1} {\"k\":1,\"v\":\"é\\\"\"}", "{\"k\":2} null");
-        eventually(() -> assertThat(records("netted.freshet-progress").getLast().value())
+        eventually(() -> assertThat(records("keyed.freshet-progress").getLast().value())
                 .contains("\"frontier\":\"" + commit + "\"", "\"complete\":true"));
     }
 
     @Test
     void holdsWhileAKeyIsRepeatedEvenAfterARestart() throws Exception {
-        createSink("twice", 10);
+        createSink("repeated", 10);
         trial.sql(
-                "ALTER SINK twice STOP",
-                "INSERT INTO orders.twice VALUES (11, 7, 'other'), (12, 12, 'held back')",
-                "ALTER SINK twice START");
-        trial.awaitReason("twice", "several rows have (k)=(7)");
-        assertThat(records("twice")).hasSize(10);
-        trial.sql("DELETE FROM orders.twice WHERE id = 7");
-        awaitEqual("twice", 1);
+                "ALTER SINK repeated STOP",
+                "INSERT INTO orders.repeated VALUES (11, 7, 'other'), (12, 12, 'held back')",
+                "ALTER SINK repeated START");
+        trial.awaitReason("repeated", "several rows have (k)=(7)");
+        assertThat(records("repeated")).hasSize(10);
+        trial.sql("DELETE FROM orders.repeated WHERE id = 7");
+        awaitEqual("repeated", 1);
     }
 
     @Test

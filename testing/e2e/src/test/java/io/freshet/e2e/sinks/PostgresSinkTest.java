@@ -20,15 +20,15 @@ class PostgresSinkTest {
     @BeforeAll
     static void start() throws SQLException {
         server = PostgresServer.start();
-        trial = new SinkTrial(TestCluster.start(List.of("orders")));
+        trial = new SinkTrial(TestCluster.shared());
         target(
                 "CREATE TABLE audit (tab text, op text)",
                 "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (TG_TABLE_NAME, TG_OP); RETURN NULL; END'");
     }
 
     @AfterAll
-    static void stop() {
-        trial.cluster().close();
+    static void stop() throws SQLException {
+trial.dropSinks();
         server.close();
     }
 
@@ -104,7 +104,11 @@ class PostgresSinkTest {
                 "INSERT INTO orders.odd (id) VALUES (3)",
                 "UPDATE orders.odd SET id = 1.000, s = 1.5 WHERE id = 1");
         awaitEqual("odd", table, 1);
-        trial.sql(
+        // A column of another type makes the load use COPY's text format.
+target("CREATE TABLE odd_text (LIKE " + table + ")", "ALTER TABLE odd_text ALTER c TYPE text");
+trial.sql(sink("odd_text", "odd", "odd_text", "id"));
+awaitEqual("odd", "odd_text", 1);
+trial.sql(
                 "DROP SINK odd",
                 "UPDATE orders.odd SET s = 1.500",
                 sink("odd", "odd", table.replace("'", "''"), "id, \"t\"\"?; --\", a"));

@@ -64,7 +64,11 @@ record SinkTrial(TestCluster cluster) {
                 "CREATE MATERIALIZED VIEW %1$s AS SELECT k, v FROM orders.%1$s".formatted(name));
     }
 
-    void awaitReason(String sink, String reason) throws Exception {
+    void dropSinks() throws SQLException {
+ for (String sink : sql("SELECT name FROM freshet.sinks")) { sql("DROP SINK " + sink); }
+}
+
+void awaitReason(String sink, String reason) throws Exception {
         eventually(() -> assertThat(sql("SELECT waiting_for FROM freshet.sinks WHERE name = '" + sink + "'")
                         .getFirst())
                 .contains(reason));

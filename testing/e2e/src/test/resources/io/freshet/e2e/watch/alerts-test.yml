@@ -27,6 +27,7 @@ tests:
       - {series: 'freshet_view_lag_seconds{job="freshet",view="behind"}', values: 3+0x20}
       - {series: 'freshet_view_stalled{job="freshet",view="filling"}', values: 1+0x20}
       - {series: 'freshet_view_failing{job="freshet",view="failing"}', values: 1+0x20}
+      - {series: 'freshet_sink_stalled{job="freshet",sink="s"}', values: 1+0x20}
       - {series: 'freshet_source_reachable{job="freshet",source="s"}', values: 0+0x20}
       - {series: 'freshet_replica_lag_seconds{job="freshet",source="s",node="r"}', values: 30+0x20}
       - {series: 'freshet_postgres_stopped{job="freshet",source="p"}', values: 1+0x20}
@@ -46,6 +47,7 @@ tests:
           - {labels: '{alertname="FreshetViewsBehind"}', value: 1}
           - {labels: '{alertname="FreshetViewFailing"}', value: 1}
           - {labels: '{alertname="FreshetViewsNotAnswering"}', value: 1}
+          - {labels: '{alertname="FreshetSinkStalled"}', value: 1}
           - {labels: '{alertname="FreshetSourceUnreachable"}', value: 1}
           - {labels: '{alertname="FreshetReplicaBehind"}', value: 1}
           - {labels: '{alertname="FreshetNodeNotReady"}', value: 1}
