@@ -1,35 +1,58 @@
 package io.freshet.sinks.postgres;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import io.freshet.plan.ColumnDef;
-import io.freshet.expr.Datum;
-import java.util.EnumSet;
-import java.util.List;
+import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
-import java.util.Set;
-import io.freshet.connect.sinks.SinkColumns;
+import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
-import java.nio.charset.StandardCharsets;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
+import io.freshet.plan.ColumnDef;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
 /** Writes rows for COPY. Any thread may use it. */
 record CopyFormat(List<ValueType> types, boolean isBinary) {
-    private static final Set<TypeKind> BINARY_KINDS = EnumSet.of(TypeKind.BOOLEAN, TypeKind.INT2, TypeKind.INT4, TypeKind.INT8, TypeKind.NUMERIC, TypeKind.FLOAT4, TypeKind.FLOAT8,
-            TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BPCHAR, TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL, TypeKind.UUID, TypeKind.BYTEA, TypeKind.JSON, TypeKind.JSONB);
+    private static final Set<TypeKind> BINARY_KINDS = EnumSet.of(
+            TypeKind.BOOLEAN,
+            TypeKind.INT2,
+            TypeKind.INT4,
+            TypeKind.INT8,
+            TypeKind.NUMERIC,
+            TypeKind.FLOAT4,
+            TypeKind.FLOAT8,
+            TypeKind.TEXT,
+            TypeKind.VARCHAR,
+            TypeKind.BPCHAR,
+            TypeKind.DATE,
+            TypeKind.TIME,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.INTERVAL,
+            TypeKind.UUID,
+            TypeKind.BYTEA,
+            TypeKind.JSON,
+            TypeKind.JSONB);
 
     /** The binary format spares the server its parsing, but needs the very same types on both sides. */
     static CopyFormat between(SinkColumns view, TargetTable table) {
         List<SqlType> types = ColumnDef.types(view.all());
-        return new CopyFormat(types.stream().map(ValueType::of).toList(), table.columns().stream().allMatch(column -> {
-            SqlType type = types.get(column.place());
-            return BINARY_KINDS.contains(type.scalar().kind()) && column.type().equals(type.withoutModifier().toString());
-        }));
+        return new CopyFormat(
+                types.stream().map(ValueType::of).toList(),
+                table.columns().stream().allMatch(column -> {
+                    SqlType type = types.get(column.place());
+                    return BINARY_KINDS.contains(type.scalar().kind())
+                            && column.type().equals(type.withoutModifier().toString());
+                }));
     }
 
     /** The signature, no flags and no extension. */
     ByteArrayList header() {
-        return ByteArrayList.wrap((isBinary ? "PGCOPY\n\377\r\n\0" + "\0".repeat(2 * Integer.BYTES) : "").getBytes(StandardCharsets.ISO_8859_1));
+        return ByteArrayList.wrap((isBinary ? "PGCOPY\n\377\r\n\0" + "\0".repeat(2 * Integer.BYTES) : "")
+                .getBytes(StandardCharsets.ISO_8859_1));
     }
 
     ByteArrayList trailer() {

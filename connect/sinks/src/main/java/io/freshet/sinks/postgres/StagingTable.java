@@ -1,19 +1,16 @@
 package io.freshet.sinks.postgres;
 
-import java.util.Iterator;
-import io.freshet.connect.sinks.SinkColumns;
 import static io.freshet.sinks.postgres.TargetTable.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowReader;
-import io.freshet.expr.Datum;
-import io.freshet.expr.value.ValueType;
 import io.freshet.sinks.postgres.TargetTable.Column;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.postgresql.copy.CopyIn;
@@ -62,20 +59,23 @@ final class StagingTable {
         connection.execute("DROP TABLE IF EXISTS " + name);
     }
 
-void add(List<RowBatch> rows, SinkColumns view) throws SQLException {
- CopyFormat format = CopyFormat.between(view, table);
- CopyIn copy = connection.copyIn("COPY " + name + " FROM STDIN" + (format.isBinary() ? " (FORMAT binary)" : ""));
- send(format.header(), copy);
- for (Iterator<ByteArrayList> encoded = rows.stream().gather(Gatherers.mapConcurrent(ENCODING_THREADS, format::encode)).iterator(); encoded.hasNext(); ) {
-  send(encoded.next(), copy);
- }
- send(format.trailer(), copy);
- copy.endCopy();
-}
+    void add(List<RowBatch> rows, SinkColumns view) throws SQLException {
+        CopyFormat format = CopyFormat.between(view, table);
+        CopyIn copy = connection.copyIn("COPY " + name + " FROM STDIN" + (format.isBinary() ? " (FORMAT binary)" : ""));
+        send(format.header(), copy);
+        for (Iterator<ByteArrayList> encoded = rows.stream()
+                        .gather(Gatherers.mapConcurrent(ENCODING_THREADS, format::encode))
+                        .iterator();
+                encoded.hasNext(); ) {
+            send(encoded.next(), copy);
+        }
+        send(format.trailer(), copy);
+        copy.endCopy();
+    }
 
-private static void send(ByteArrayList data, CopyIn copy) throws SQLException {
- copy.writeToCopy(data.elements(), 0, data.size());
-}
+    private static void send(ByteArrayList data, CopyIn copy) throws SQLException {
+        copy.writeToCopy(data.elements(), 0, data.size());
+    }
 
     /** Makes the table equal to it, and drops it. */
     void publish() throws SQLException, TargetException {

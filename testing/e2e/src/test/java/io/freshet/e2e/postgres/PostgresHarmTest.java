@@ -286,9 +286,10 @@ class PostgresHarmTest {
             source.createView("drill_v", ALL);
             run("ALTER SOURCE drill INSTALL HOLD USING '" + source.primary.url("drill") + "'");
             source.assertSame("drill_v", ALL);
-            run("CREATE SINK drill FROM drill_v INTO POSTGRES (url '" + source.primary.url("postgres") + "', table 'drilled', key (id))");
-source.primary.await("EXISTS (TABLE drilled)");
-String sessions = "SELECT active_pid FROM pg_replication_slots WHERE database = 'drill'";
+            run("CREATE SINK drill FROM drill_v INTO POSTGRES (url '" + source.primary.url("postgres")
+                    + "', table 'drilled', key (id))");
+            source.primary.await("EXISTS (TABLE drilled)");
+            String sessions = "SELECT active_pid FROM pg_replication_slots WHERE database = 'drill'";
             List<String> live = source.query(source.servers.standby(), sessions);
             Following.freshet()
                     .freshet("backup", "--to", folder.resolve("backup"))
@@ -318,11 +319,15 @@ String sessions = "SELECT active_pid FROM pg_replication_slots WHERE database = 
                 assertThat(source.query(source.servers.standby(), sessions))
                         .hasSize(2)
                         .containsAll(live);
-                assertThat(Following.rows(copy, "SELECT name FROM freshet.sinks WHERE stopped")).containsExactly("drill");
-source.primary.await("(SELECT count(*) FROM drilled) = 2");
-Following.rows(copy, "CREATE OR REPLACE MATERIALIZED VIEW drill_v AS SELECT * FROM drill.t WHERE id = 2", "ALTER SINK drill START");
-source.primary.await("(SELECT count(*) FROM drilled) = 1");
-Following.rows(copy, "DROP SOURCE drill CASCADE");
+                assertThat(Following.rows(copy, "SELECT name FROM freshet.sinks WHERE stopped"))
+                        .containsExactly("drill");
+                source.primary.await("(SELECT count(*) FROM drilled) = 2");
+                Following.rows(
+                        copy,
+                        "CREATE OR REPLACE MATERIALIZED VIEW drill_v AS SELECT * FROM drill.t WHERE id = 2",
+                        "ALTER SINK drill START");
+                source.primary.await("(SELECT count(*) FROM drilled) = 1");
+                Following.rows(copy, "DROP SOURCE drill CASCADE");
             }
             source.assertSame("drill_v", ALL);
             assertThat(source.query(source.servers.standby(), sessions)).isEqualTo(live);

@@ -1,6 +1,5 @@
 package io.freshet.e2e.sinks;
 
-import java.sql.SQLException;
 import static io.freshet.e2e.sinks.SinkTrial.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.KafkaBroker;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -40,7 +42,7 @@ class KafkaSinkTest {
 
     @AfterAll
     static void stop() throws SQLException {
-trial.dropSinks();
+        trial.dropSinks();
         broker.close();
     }
 
@@ -205,6 +207,26 @@ trial.dropSinks();
         });
         trial.sql("UPDATE orders.open SET v = 'later'", "ALTER SINK open START");
         awaitEqual("open", 1);
+    }
+
+    @Test
+    void mendsATopicThatGetsMorePartitionsOrIsDeleted() throws Exception {
+        createSink("grown", 20);
+        try (Admin admin = Admin.create(settings())) {
+            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(5)))
+                    .all()
+                    .get();
+            eventually(() -> assertThat(records("grown")).anyMatch(record -> record.partition() > 2));
+            trial.sql("UPDATE orders.grown SET v = 'later'");
+            eventually(() -> {
+                Map<String, String> values = new HashMap<>();
+                records("grown")
+                        .forEach(record -> values.compute(record.partition() + record.key(), (_, _) -> record.value()));
+                assertThat(values.values()).hasSize(20).allMatch(value -> value.contains("later"));
+            });
+            admin.deleteTopics(List.of("grown")).all().get();
+        }
+        awaitEqual("grown", 1);
     }
 
     @Test

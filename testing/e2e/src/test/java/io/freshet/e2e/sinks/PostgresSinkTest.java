@@ -28,7 +28,7 @@ class PostgresSinkTest {
 
     @AfterAll
     static void stop() throws SQLException {
-trial.dropSinks();
+        trial.dropSinks();
         server.close();
     }
 
@@ -105,10 +105,10 @@ trial.dropSinks();
                 "UPDATE orders.odd SET id = 1.000, s = 1.5 WHERE id = 1");
         awaitEqual("odd", table, 1);
         // A column of another type makes the load use COPY's text format.
-target("CREATE TABLE odd_text (LIKE " + table + ")", "ALTER TABLE odd_text ALTER c TYPE text");
-trial.sql(sink("odd_text", "odd", "odd_text", "id"));
-awaitEqual("odd", "odd_text", 1);
-trial.sql(
+        target("CREATE TABLE odd_text (LIKE " + table + ")", "ALTER TABLE odd_text ALTER c TYPE text");
+        trial.sql(sink("odd_text", "odd", "odd_text", "id"));
+        awaitEqual("odd", "odd_text", 1);
+        trial.sql(
                 "DROP SINK odd",
                 "UPDATE orders.odd SET s = 1.500",
                 sink("odd", "odd", table.replace("'", "''"), "id, \"t\"\"?; --\", a"));

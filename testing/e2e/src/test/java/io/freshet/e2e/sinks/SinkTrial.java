@@ -28,7 +28,7 @@ record SinkTrial(TestCluster cluster) {
             try {
                 assertion.check();
                 return;
-            } catch (AssertionError | SQLException _) {
+            } catch (AssertionError | Exception _) {
                 // The last attempt reports it.
             }
         }
@@ -65,10 +65,12 @@ record SinkTrial(TestCluster cluster) {
     }
 
     void dropSinks() throws SQLException {
- for (String sink : sql("SELECT name FROM freshet.sinks")) { sql("DROP SINK " + sink); }
-}
+        for (String sink : sql("SELECT name FROM freshet.sinks")) {
+            sql("DROP SINK " + sink);
+        }
+    }
 
-void awaitReason(String sink, String reason) throws Exception {
+    void awaitReason(String sink, String reason) throws Exception {
         eventually(() -> assertThat(sql("SELECT waiting_for FROM freshet.sinks WHERE name = '" + sink + "'")
                         .getFirst())
                 .contains(reason));
