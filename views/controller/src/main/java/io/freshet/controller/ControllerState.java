@@ -1,5 +1,7 @@
 package io.freshet.controller;
 
+import java.util.stream.Gatherers;
+import java.util.Iterator;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
@@ -165,6 +167,10 @@ final class ControllerState {
         @Tag(3)
         record Entries(CatalogPieces.Piece piece) implements Image {}
 
+/** These come before a {@link V2}, and before the moments that it has. */
+@Tag(5)
+record Moments(List<Moment> entries) implements Image {}
+
         @Tag(4)
         record V2(
                 long catalogVersion,
@@ -178,7 +184,9 @@ final class ControllerState {
                 implements Image {}
     }
 
-    private final Consumer<Membership> onMembership;
+    private static final int MOMENTS_A_PIECE = 2000;
+
+private final Consumer<Membership> onMembership;
     private final Map<Long, String> unfreedTables = new TreeMap<>();
 
     /** Their gateways may only be paused, for however long. */
@@ -393,9 +401,9 @@ final class ControllerState {
 
     Checkpoint checkpoint() {
         CatalogPieces definitions = new CatalogPieces(catalog);
-        Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V2(
-                catalog.version(),
-                moments.image(),
+        MomentLog.Image log = moments.image();
+Iterator<List<Moment>> stretches = log.entries().stream().gather(Gatherers.windowFixed(MOMENTS_A_PIECE)).toList().iterator();
+Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V2( catalog.version(), new MomentLog.Image(List.of(), log.furthest()),
                 placement,
                 membership,
                 receipts.image(),
@@ -403,20 +411,22 @@ final class ControllerState {
                 witness.image(),
                 List.copyOf(abortedTables))));
         return () ->
-                definitions.hasNext() ? Image.CODEC.encode(new Image.Entries(definitions.next())) : rest.nextPiece();
+                definitions.hasNext() ? Image.CODEC.encode(new Image.Entries(definitions.next())) : stretches.hasNext() ? Image.CODEC.encode(new Image.Moments(stretches.next())) : rest.nextPiece();
     }
 
     Restore restore() {
         List<byte[]> definitions = new ArrayList<>();
         List<CatalogEntry> entries = new ArrayList<>();
+List<Moment> logged = new ArrayList<>();
         return bytes -> {
             switch (Image.CODEC.decode(bytes)) {
                 case Image.Entries(CatalogPieces.Piece piece) -> entries.addAll(piece.decode());
-                case Image.V2 image -> restore(entries, image);
+                case Image.Moments stretch -> logged.addAll(stretch.entries());
+case Image.V2 image -> restore(entries, logged, image);
                 case Image.Definitions(CatalogPieces.Piece piece) -> definitions.addAll(piece.entries());
                 case Image.V1 image ->
                     restore(
-                            image.catalog().convert(definitions).entries(),
+                            image.catalog().convert(definitions).entries(), logged,
                             new Image.V2(
                                     image.catalog().version(),
                                     image.moments(),
@@ -430,9 +440,10 @@ final class ControllerState {
         };
     }
 
-    private void restore(List<CatalogEntry> entries, Image.V2 image) {
+    private void restore(List<CatalogEntry> entries, List<Moment> logged, Image.V2 image) {
         catalog = Catalog.of(new Catalog.Snapshot(image.catalogVersion(), entries));
-        moments = new MomentLog(image.moments());
+        logged.addAll(image.moments().entries());
+moments = new MomentLog(new MomentLog.Image(logged, image.moments().furthest()));
         moments.nameFromNowOn(catalog.namesVersion());
         placement = image.placement();
         receipts = new CatalogReceipts(image.receipts());

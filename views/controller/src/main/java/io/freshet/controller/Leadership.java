@@ -130,7 +130,7 @@ final class Leadership {
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(workers, succession, planner.saved(), env::config);
-        watchers = new Watchers(env, state, finder, clock);
+        watchers = new Watchers(env, group, state, finder, clock);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(

@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.controller.moments.MomentClock;
 import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.placement.Group;
@@ -32,6 +33,7 @@ final class Watchers {
     private static final Duration BETWEEN_PIECES = Duration.ofMillis(1);
 
     private final Env env;
+    private final ReplicatedGroup<?> log;
     private final ControllerState state;
     private final MomentFinder finder;
     private final MomentClock clock;
@@ -40,10 +42,12 @@ final class Watchers {
     private final Timer ticker;
     private final CatalogSpread spread;
     private final Setbacks setbacks = new Setbacks();
-    private Watch.Groups described = new Watch.Groups(List.of());
+    private List<Watch.Group> lastGroups = List.of();
+    private Watch.Groups described = Watch.Groups.of(lastGroups);
 
-    Watchers(Env env, ControllerState state, MomentFinder finder, MomentClock clock) {
+    Watchers(Env env, ReplicatedGroup<?> log, ControllerState state, MomentFinder finder, MomentClock clock) {
         this.env = env;
+        this.log = log;
         this.state = state;
         this.spread = new CatalogSpread(env);
         this.finder = finder;
@@ -66,7 +70,8 @@ final class Watchers {
                     return;
                 }
                 spread.seen(link, 0);
-                feed = new WatchFeed(link, state.catalog(), Watchers.this::awaitTurn);
+                feed = new WatchFeed(
+                        link, hasCatalog((Watch.Start) request) ? null : encodedCatalog(), Watchers.this::awaitTurn);
                 feeds.add(feed);
                 List.of(new Watch.Members(state.membership()), described, pulse())
                         .forEach(feed::send);
@@ -99,17 +104,29 @@ final class Watchers {
                         setbacks.explain(group, waitingFor(group)),
                         group.isSettled(),
                         group.isStopped() ? group.breakage() : null));
-        Watch.Groups current =
-                new Watch.Groups(Stream.concat(unplaced(groups), placed).toList());
-        if (!current.equals(described)) {
-            described = current;
-            broadcast(current);
+        List<Watch.Group> current = Stream.concat(unplaced(groups), placed).toList();
+        if (!current.equals(lastGroups)) {
+            lastGroups = current;
+            described = Watch.Groups.of(current);
+            broadcast(described);
         }
     }
 
     void close() {
         ticker.cancel();
         turns.clear();
+    }
+
+    /** A number alone is no proof: a controller that was restored may have reached it by other changes. */
+    private boolean hasCatalog(Watch.Start start) {
+        return start.version() == state.catalog().version() && start.known() != null && log.continues(start.known());
+    }
+
+    private EncodedCatalog encodedCatalog() {
+        return feeds.stream()
+                .flatMap(feed -> feed.sending(state.catalog().version()).stream())
+                .findFirst()
+                .orElseGet(() -> new EncodedCatalog(state.catalog()));
     }
 
     private void awaitTurn(Runnable turn) {
@@ -168,7 +185,8 @@ final class Watchers {
     }
 
     private Watch.Pulse pulse() {
-        return new Watch.Pulse(clock.tickMicros(), state.moments().heads().withoutTime(), clock.check());
+        return new Watch.Pulse(
+                clock.tickMicros(), state.moments().heads().withoutTime(), clock.check(), log.bookmark());
     }
 
     private void broadcast(Watch.Event event) {

@@ -56,8 +56,10 @@ class BigCatalogTest {
     void aLinkThatTakesEverythingGetsOnePieceInEachTurn() {
         List<Watch.Event> sent = new ArrayList<>();
         Deque<Runnable> turns = new ArrayDeque<>();
-        WatchFeed feed =
-                new WatchFeed(new FastLink(sent), Catalog.empty(List.of("a")).apply(changes), turns::add);
+        WatchFeed feed = new WatchFeed(
+                new FastLink(sent),
+                new EncodedCatalog(Catalog.empty(List.of("a")).apply(changes)),
+                turns::add);
 
         feed.pump();
         for (int pieces = 1; pieces < 5; pieces++) {

@@ -1,5 +1,7 @@
 package io.freshet.store;
 
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
@@ -37,7 +39,10 @@ public final class StoreAdmin {
     private final Past past;
     private final Timer watch;
     private final StoppedMoves stoppedMoves;
-    private ShardMap map;
+    /** Each shard is told of every view, so the lots are drawn once. */
+private final Map<Long, List<Integer>> keepers = new HashMap<>();
+
+private ShardMap map;
     private long catalogVersion = -1;
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
@@ -100,6 +105,7 @@ public final class StoreAdmin {
         closedViews = List.copyOf(replaced);
         catalogVersion = version;
         views = List.copyOf(all);
+keepers.keySet().retainAll(all.stream().map(ViewRef::id).collect(Collectors.toSet()));
         if (!sendScheduled) {
             sendScheduled = true;
             env.schedule(PACE, () -> {
@@ -155,7 +161,8 @@ public final class StoreAdmin {
     private void followMembership() {
         ClusterConfig config = env.config();
         boolean remapped = !map.equals(config.shardMap());
-        map = config.shardMap();
+        keepers.clear();
+map = config.shardMap();
         List<Integer> members = ShardMap.shardsOf(config.nodes());
         for (int shard : List.copyOf(shards.keySet())) {
             if (!members.contains(shard)) {
@@ -303,7 +310,7 @@ public final class StoreAdmin {
         private Map<Long, Frontier> reached() {
             Map<Long, Frontier> reached = new TreeMap<>();
             views.stream()
-                    .filter(view -> map.isKeptBy(shard, view.key()))
+                    .filter(view -> keeps(view))
                     .forEach(view -> past.latestOf(view.id()).ifPresent(last -> reached.put(view.id(), last)));
             return reached;
         }
@@ -314,7 +321,11 @@ public final class StoreAdmin {
             return tombstones;
         }
 
-        void propose(Command command) {
+        private boolean keeps(ViewRef view) {
+return keepers.computeIfAbsent(view.id(), _ -> map.keepers(view.key())).contains(shard);
+}
+
+void propose(Command command) {
             link.send(new Administration.Propose(command));
         }
 
@@ -326,7 +337,7 @@ public final class StoreAdmin {
             LongArrayList arriving = new LongArrayList();
             LongArrayList elsewhere = new LongArrayList();
             for (ViewRef view : views) {
-                if (!map.isKeptBy(shard, view.key())) {
+                if (!keeps(view)) {
                     elsewhere.add(view.id());
                     continue;
                 }

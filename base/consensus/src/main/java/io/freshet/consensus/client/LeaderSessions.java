@@ -64,6 +64,7 @@ public final class LeaderSessions {
         private boolean reading = true;
         private Link.@Nullable Listener<Q> listener;
         private int slowness = 1;
+private long beats;
         /** The beats that have passed since this end last sent anything. */
         private int quietBeats;
 
@@ -86,7 +87,7 @@ public final class LeaderSessions {
         void beat() {
             if (identity != null) {
                 // A link that is kept full by big answers gets its readings too, or its commits would lapse.
-                if (link.isWritable() || quietBeats == 0) {
+                if (++beats % slowness == 0 && (link.isWritable() || quietBeats < slowness)) {
                     link.send(new SessionFrame.Reading(env.nanoTime()));
                 }
             } else if (listener != null && quietBeats >= slowness && link.isWritable()) {

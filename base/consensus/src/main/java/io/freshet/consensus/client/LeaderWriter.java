@@ -31,7 +31,10 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration ROLL_CALL = Duration.ofMillis(200);
 
-    /** A commit isn't sent under a lease that has less than two thirds left. */
+    /** Among many gateways, each has too few requests in a turn to share a message. While some are under way, the next wait for more. */
+private static final Duration GATHERING = Duration.ofMillis(6);
+
+/** A commit isn't sent under a lease that has less than two thirds left. */
     private static final long FRESH_NANOS = WriteLease.TERM.toNanos() / 3;
 
     /** After a longer pause of this process, the lack of a receipt might only mean that it has been forgotten. */
@@ -66,6 +69,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private final long writerId;
     private final LeaderLink<Q, R> link;
     private final Timer ticker;
+private final Duration gathering;
     private final Tenures tenures = new Tenures();
 
     /** In the order of their ids. */
@@ -105,7 +109,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         this.onNewSession = onNewSession;
         this.writerId = env.random().nextLong();
         this.leaseEndNanos = env.nanoTime();
-        this.link = new LeaderLink<>(env, members, protocol, new Session());
+        int slowness = LeaderLink.slownessOfGateways(env);
+this.gathering = GATHERING.multipliedBy(slowness - 1L);
+this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
         this.ticker = env.every(TICK, this::tick);
     }
 
@@ -114,7 +120,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         request.id = nextId++;
         unanswered.put(request.id, request);
         unsent.add(request);
-        if (unsent.size() == 1) {
+        if (unsent.size() == 1 && unanswered.size() > 1 && gathering.isPositive()) {
+env.schedule(gathering, this::sendWaitingSoon);
+} else if (unsent.size() == 1) {
             env.execute(this::sendWaiting);
         }
     }

@@ -1,5 +1,7 @@
 package io.freshet.runtime.config;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
@@ -112,8 +114,12 @@ public record ShardMap(
 
     /** Whether the shard keeps the view, to serve it now or soon. */
     public boolean isKeptBy(int shard, Key view) {
-        return shard == home(view) || shard == newHome(view);
-    }
+        return keepers(view).contains(shard);
+}
+
+public List<Integer> keepers(Key view) {
+return phase == Phase.COPYING ? List.of(oldHome(view), newHome(view)) : List.of(newHome(view));
+}
 
     /** Every shard that has or is getting views, in order. */
     public List<Integer> shards() {
@@ -124,20 +130,24 @@ public record ShardMap(
         if (parts == null) {
             return all;
         }
-        long lot = hash(String.join(",", sources));
-        return all.stream()
-                .sorted(Comparator.comparingLong(shard -> Hashing.combine(lot, shard)))
-                .limit(Math.max(2, Math.ceilDiv(all.size(), parts)))
-                .toList();
-    }
+        long lot = sources.hashCode();
+long[] draws = new long[all.size()];
+Arrays.setAll(draws, place -> Hashing.combine(lot, all.get(place)));
+long[] sorted = draws.clone();
+Arrays.sort(sorted);
+long last = sorted[Math.min(all.size(), Math.max(2, Math.ceilDiv(all.size(), parts))) - 1];
+List<Integer> winners = new ArrayList<>();
+for (int place = 0; place < draws.length; place++) {
+if (draws[place] <= last) { winners.add(all.get(place)); }
+}
+return winners;
+}
 
-    private static long hash(String text) {
-        return Hashing.hash(text.getBytes(StandardCharsets.UTF_8));
-    }
+    
 
     private int draw(Key view, List<Integer> all) {
         List<Integer> shards = shardsFor(view.sources(), all);
-        long name = hash(view.name());
+        long name = Hashing.hash(view.name().getBytes(StandardCharsets.UTF_8));
         int winner = shards.getFirst();
         for (int shard : shards) {
             winner = Hashing.combine(name, shard) > Hashing.combine(name, winner) ? shard : winner;

@@ -153,10 +153,11 @@ final class Subscriber implements PgConnection.Listener {
         run.supervisor().fail(cause);
     }
 
-    /** The first frontier may take long, since all subscribers start together. */
-    private void mindSilence() {
-        if (connection != null) {
-            audience.gateways().silence().ifPresent(connection::closeAfterSilence);
+    /** The first frontier may take long, since all subscribers start together. So may others while the cluster warms up. */
+private void mindSilence() {
+PgConnection open = connection;
+if (open != null) {
+            audience.gateways().silence().ifPresent(silence -> open.closeAfterSilence(silence, () -> Clock.now() >= run.meters().window().start()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.bench.wire;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -94,10 +95,15 @@ public final class PgConnection {
         return text.toString();
     }
 
-    /** From now on, closes the connection whenever nothing has arrived for this long. */
-    public void closeAfterSilence(Duration silence) {
-        channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS));
-    }
+    /** From now on, closes the connection whenever nothing has arrived for this long, and the client minds. */
+public void closeAfterSilence(Duration silence, BooleanSupplier minds) {
+channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS) {
+@Override
+protected void readTimedOut(ChannelHandlerContext context) {
+if (minds.getAsBoolean()) { PgConnection.this.close(); }
+}
+});
+}
 
     /** The value that the server last reported for a setting, or the empty string. */
     public String parameter(String name) {
@@ -230,7 +236,7 @@ public final class PgConnection {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             if (!(cause instanceof IOException
-                    || cause instanceof ReadTimeoutException
+                    
                     || cause.getCause() instanceof SSLException)) {
                 listener.broken(cause);
             }

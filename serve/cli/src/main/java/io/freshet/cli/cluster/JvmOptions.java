@@ -17,7 +17,7 @@ final class JvmOptions {
 
     private static final long SMALL_HEAP_MB = 256;
 
-    /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
+    /** With more nodes than this, the controller has enough to do to repay the optimising compiler and a concurrent collector. */
     private static final int QUIET_CONTROLLER_NODES = 100;
 
     /** Until the code of a fill or a copy is optimised, its threads all contend for the counters of its profile. */
@@ -54,7 +54,7 @@ final class JvmOptions {
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        options.addAll(collector(node.role(), heapMb, machine));
+        options.addAll(isQuietController(node.role(), config) ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
         options.addAll(compiler(node.role(), config, machine));
         if (node.role() == Role.WORKER) {
             options.addAll(forWorker(whole.cores()
@@ -106,7 +106,7 @@ final class JvmOptions {
         boolean isSmall = heapMb < SMALL_HEAP_MB;
         // The serial collector is the cheapest. But it stops a node for up to a second once a few hundred megabytes
         // are live, and lets a small heap under load take twice its plan.
-        if (role == Role.CONTROLLER || (isSmall ? role == Role.CAPTURE : machine.cores() <= Machine.FEW_CORES)) {
+        if (isSmall ? role == Role.CAPTURE : machine.cores() <= Machine.FEW_CORES) {
             return SERIAL_COLLECTOR;
         }
         long youngMb = Math.min(heapMb / 4, youngMb(role));
@@ -148,7 +148,11 @@ final class JvmOptions {
         return options;
     }
 
-    /** A few seconds' garbage at 40,000 commits a second. */
+    private static boolean isQuietController(Role role, ClusterConfig config) {
+return role == Role.CONTROLLER && config.runsInOneFolder() && config.nodes().size() <= QUIET_CONTROLLER_NODES;
+}
+
+/** A few seconds' garbage at 40,000 commits a second. */
     private static long youngMb(Role role) {
         return switch (role) {
             case WORKER -> 512;
@@ -160,9 +164,7 @@ final class JvmOptions {
     /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
     private static List<String> compiler(Role role, ClusterConfig config, Machine machine) {
         if (machine.isSmall()
-                || (role == Role.CONTROLLER
-                        && config.runsInOneFolder()
-                        && config.nodes().size() <= QUIET_CONTROLLER_NODES)) {
+                || isQuietController(role, config)) {
             return FIRST_COMPILER;
         }
         boolean isBulk = role == Role.WORKER || role == Role.CAPTURE;

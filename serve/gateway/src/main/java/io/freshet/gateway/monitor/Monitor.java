@@ -1,5 +1,6 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.runtime.config.Role;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -31,7 +32,10 @@ public final class Monitor {
     /** A sample may wait a second for the stores, and then serves for a period. One that is older was taken before a pause. */
     private static final Duration MAX_AGE = Duration.ofMillis(2500);
 
-    private final Cluster cluster;
+    private static final int GATEWAYS_A_PERIOD = 4;
+private static final int WATCHED_PERIODS = 3;
+
+private final Cluster cluster;
     private final Env env;
     private final RollReader roll;
     private final HeadHistory heads = new HeadHistory();
@@ -39,7 +43,9 @@ public final class Monitor {
     private final LagHistory lags = new LagHistory();
     private volatile List<RunLoad> load = List.of();
     private CompletableFuture<?> askingLoad = Futures.done();
-    private volatile @Nullable Sample latest;
+    private volatile long periods;
+private volatile long askedAtPeriod = -WATCHED_PERIODS;
+private volatile @Nullable Sample latest;
     private volatile CompletableFuture<Sample> next = new CompletableFuture<>();
 
     /** Starts sampling on the cluster's loop. */
@@ -52,6 +58,7 @@ public final class Monitor {
                     HEAD_PERIOD,
                     () -> heads.add(env.nanoTime(), cluster.controller().heads()));
             env.every(PERIOD, () -> {
+if (!isDue()) { return; }
                 roll.refresh();
                 refreshLoad();
                 // At an even pace, samples would keep step with the moments, and see only one part of their cycle.
@@ -65,7 +72,8 @@ public final class Monitor {
      * lacks or has as filling may have been read since, so the stores are then asked again.
      */
     public CompletableFuture<Overview> overview(Job job, User user) {
-        Sample known = latest;
+        askedAtPeriod = periods;
+Sample known = latest;
         CompletableFuture<Sample> sample = (known != null
                                 && isRecent(known)
                                 && known.catalogVersion() == cluster.catalog().version()
@@ -82,7 +90,16 @@ public final class Monitor {
         return sample.thenCompose(taken -> job.offload(() -> Overview.of(taken, cluster.catalog(), user)));
     }
 
-    private boolean isRecent(Sample sample) {
+    /** A sample costs the controller and every shard. So among many gateways, those that nobody is watching take turns. */
+private boolean isDue() {
+long period = periods + 1;
+periods = period;
+List<String> gateways = env.config().names(Role.GATEWAY);
+int turns = Math.max(1, gateways.size() / GATEWAYS_A_PERIOD);
+return period - askedAtPeriod <= WATCHED_PERIODS || (period + gateways.indexOf(env.self().name())) % turns == 0;
+}
+
+private boolean isRecent(Sample sample) {
         return env.nanoTime() - sample.begunNanos() < MAX_AGE.toNanos();
     }
 

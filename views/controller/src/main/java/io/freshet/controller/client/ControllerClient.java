@@ -1,5 +1,6 @@
 package io.freshet.controller.client;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderClient;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.consensus.write.Fate;
@@ -53,6 +54,7 @@ public final class ControllerClient {
     private final LagClock clock;
     private final FutureTime futureTime;
     private @Nullable CatalogWriter writer;
+private @Nullable Bookmark catalogKnownAt;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
     private volatile Map<Long, List<String>> workersOfRun = Map.of();
     private volatile Frontier heads = Frontier.EMPTY;
@@ -320,7 +322,8 @@ public final class ControllerClient {
     }
 
     private void adopt(Catalog catalog) {
-        cache.replace(catalog);
+        catalogKnownAt = null;
+cache.replace(catalog);
         watch.send(new Watch.Seen(catalog.version()));
     }
 
@@ -349,7 +352,7 @@ public final class ControllerClient {
         public void onConnected(String leader) {
             arriving.clear();
             clock.leaderChanged();
-            watch.send(new Watch.Start());
+            watch.send(new Watch.Start(cache.current().version(), catalogKnownAt));
         }
 
         @Override
@@ -366,6 +369,7 @@ public final class ControllerClient {
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();
+catalogKnownAt = pulse.log();
                     futureTime.heard(pulse.time());
                 }
                 case Watch.Groups all -> {

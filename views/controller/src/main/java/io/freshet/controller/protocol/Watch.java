@@ -1,5 +1,7 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.consensus.Bookmark;
+import io.freshet.core.codec.Codec;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.CatalogDelta;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The stream that keeps a gateway's picture of the cluster up to date. */
 public final class Watch {
     public static final Protocol<Request, Event> PROTOCOL =
-            Protocol.of("controller/watch", 5, Request.class, Event.class);
+            Protocol.of("controller/watch", 6, Request.class, Event.class);
 
     /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
     public static final String OVERRUN = "its workers, which can't keep up with the writes";
@@ -23,9 +25,14 @@ public final class Watch {
 
     public sealed interface Request {}
 
-    /** Starts the stream. */
+    /**
+     * Starts the stream.
+     *
+     * @param version that of the catalog which the gateway has
+     * @param known a place in the log at which that was the catalog, if it has heard of one
+     */
     @Tag(1)
-    public record Start() implements Request {}
+    public record Start(long version, @Nullable Bookmark known) implements Request {}
 
     /** Asks for nothing: the gateway plans with this version of the catalog from now on. */
     @Tag(2)
@@ -33,7 +40,7 @@ public final class Watch {
 
     public sealed interface Event {}
 
-    /** A session starts with these. */
+    /** A session starts with these, unless the gateway has the catalog. */
     @Tag(6)
     public record Definitions(CatalogPieces.Piece piece) implements Event {}
 
@@ -49,9 +56,9 @@ public final class Watch {
     @Tag(3)
     public record Members(Membership membership) implements Event {}
 
-    /** The controller's monotonic clock, and the furthest logged position of each source. */
+    /** The controller's monotonic clock, the furthest logged position of each source, and how far its log has come. */
     @Tag(4)
-    public record Pulse(long tickMicros, Frontier heads, TimeCheck time) implements Event {}
+    public record Pulse(long tickMicros, Frontier heads, TimeCheck time, Bookmark log) implements Event {}
 
     /** Whether the time of moments, which is now() in views, is ahead of the wall clocks. */
     public sealed interface TimeCheck {
@@ -73,7 +80,21 @@ public final class Watch {
 
     /** Every group, with those that speak for a view after those that don't. Sent when any of it changes. */
     @Tag(5)
-    public record Groups(List<Group> groups) implements Event {}
+    @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
+    public record Groups(byte[] encoded) implements Event {
+        private static final Codec<All> CODEC = Codec.of(All.class);
+
+        private record All(List<Group> groups) {}
+
+        /** They list every view, so they are encoded once for all gateways. */
+        public static Groups of(List<Group> groups) {
+            return new Groups(CODEC.encode(new All(groups)));
+        }
+
+        public List<Group> groups() {
+            return CODEC.decode(encoded).groups();
+        }
+    }
 
     /**
      * Views that are computed together.
