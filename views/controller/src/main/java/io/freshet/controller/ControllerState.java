@@ -1,7 +1,5 @@
 package io.freshet.controller;
 
-import java.util.stream.Gatherers;
-import java.util.Iterator;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
@@ -29,6 +27,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,9 +167,9 @@ final class ControllerState {
         @Tag(3)
         record Entries(CatalogPieces.Piece piece) implements Image {}
 
-/** These come before a {@link V2}, and before the moments that it has. */
-@Tag(5)
-record Moments(List<Moment> entries) implements Image {}
+        /** These come before a {@link V2}, and before the moments that it has. */
+        @Tag(5)
+        record Moments(List<Moment> entries) implements Image {}
 
         @Tag(4)
         record V2(
@@ -186,7 +186,7 @@ record Moments(List<Moment> entries) implements Image {}
 
     private static final int MOMENTS_A_PIECE = 2000;
 
-private final Consumer<Membership> onMembership;
+    private final Consumer<Membership> onMembership;
     private final Map<Long, String> unfreedTables = new TreeMap<>();
 
     /** Their gateways may only be paused, for however long. */
@@ -402,31 +402,38 @@ private final Consumer<Membership> onMembership;
     Checkpoint checkpoint() {
         CatalogPieces definitions = new CatalogPieces(catalog);
         MomentLog.Image log = moments.image();
-Iterator<List<Moment>> stretches = log.entries().stream().gather(Gatherers.windowFixed(MOMENTS_A_PIECE)).toList().iterator();
-Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V2( catalog.version(), new MomentLog.Image(List.of(), log.furthest()),
+        Iterator<List<Moment>> stretches = log.entries().stream()
+                .gather(Gatherers.windowFixed(MOMENTS_A_PIECE))
+                .toList()
+                .iterator();
+        Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V2(
+                catalog.version(),
+                new MomentLog.Image(List.of(), log.furthest()),
                 placement,
                 membership,
                 receipts.image(),
                 unfreedTables,
                 witness.image(),
                 List.copyOf(abortedTables))));
-        return () ->
-                definitions.hasNext() ? Image.CODEC.encode(new Image.Entries(definitions.next())) : stretches.hasNext() ? Image.CODEC.encode(new Image.Moments(stretches.next())) : rest.nextPiece();
+        return () -> definitions.hasNext()
+                ? Image.CODEC.encode(new Image.Entries(definitions.next()))
+                : stretches.hasNext() ? Image.CODEC.encode(new Image.Moments(stretches.next())) : rest.nextPiece();
     }
 
     Restore restore() {
         List<byte[]> definitions = new ArrayList<>();
         List<CatalogEntry> entries = new ArrayList<>();
-List<Moment> logged = new ArrayList<>();
+        List<Moment> logged = new ArrayList<>();
         return bytes -> {
             switch (Image.CODEC.decode(bytes)) {
                 case Image.Entries(CatalogPieces.Piece piece) -> entries.addAll(piece.decode());
                 case Image.Moments stretch -> logged.addAll(stretch.entries());
-case Image.V2 image -> restore(entries, logged, image);
+                case Image.V2 image -> restore(entries, logged, image);
                 case Image.Definitions(CatalogPieces.Piece piece) -> definitions.addAll(piece.entries());
                 case Image.V1 image ->
                     restore(
-                            image.catalog().convert(definitions).entries(), logged,
+                            image.catalog().convert(definitions).entries(),
+                            logged,
                             new Image.V2(
                                     image.catalog().version(),
                                     image.moments(),
@@ -443,7 +450,7 @@ case Image.V2 image -> restore(entries, logged, image);
     private void restore(List<CatalogEntry> entries, List<Moment> logged, Image.V2 image) {
         catalog = Catalog.of(new Catalog.Snapshot(image.catalogVersion(), entries));
         logged.addAll(image.moments().entries());
-moments = new MomentLog(new MomentLog.Image(logged, image.moments().furthest()));
+        moments = new MomentLog(new MomentLog.Image(logged, image.moments().furthest()));
         moments.nameFromNowOn(catalog.namesVersion());
         placement = image.placement();
         receipts = new CatalogReceipts(image.receipts());

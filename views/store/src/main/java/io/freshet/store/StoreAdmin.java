@@ -1,7 +1,5 @@
 package io.freshet.store;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
@@ -17,6 +15,7 @@ import io.freshet.store.protocol.ShardHandover;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells every shard which views it has, and carries out the handover of those that move. The controller's leader has one, and closes it when it stops leading. */
@@ -40,9 +40,9 @@ public final class StoreAdmin {
     private final Timer watch;
     private final StoppedMoves stoppedMoves;
     /** Each shard is told of every view, so the lots are drawn once. */
-private final Map<Long, List<Integer>> keepers = new HashMap<>();
+    private final Map<Long, List<Integer>> keepers = new HashMap<>();
 
-private ShardMap map;
+    private ShardMap map;
     private long catalogVersion = -1;
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
@@ -105,7 +105,7 @@ private ShardMap map;
         closedViews = List.copyOf(replaced);
         catalogVersion = version;
         views = List.copyOf(all);
-keepers.keySet().retainAll(all.stream().map(ViewRef::id).collect(Collectors.toSet()));
+        keepers.keySet().retainAll(all.stream().map(ViewRef::id).collect(Collectors.toSet()));
         if (!sendScheduled) {
             sendScheduled = true;
             env.schedule(PACE, () -> {
@@ -162,7 +162,7 @@ keepers.keySet().retainAll(all.stream().map(ViewRef::id).collect(Collectors.toSe
         ClusterConfig config = env.config();
         boolean remapped = !map.equals(config.shardMap());
         keepers.clear();
-map = config.shardMap();
+        map = config.shardMap();
         List<Integer> members = ShardMap.shardsOf(config.nodes());
         for (int shard : List.copyOf(shards.keySet())) {
             if (!members.contains(shard)) {
@@ -322,10 +322,11 @@ map = config.shardMap();
         }
 
         private boolean keeps(ViewRef view) {
-return keepers.computeIfAbsent(view.id(), _ -> map.keepers(view.key())).contains(shard);
-}
+            return keepers.computeIfAbsent(view.id(), _ -> map.keepers(view.key()))
+                    .contains(shard);
+        }
 
-void propose(Command command) {
+        void propose(Command command) {
             link.send(new Administration.Propose(command));
         }
 

@@ -46,7 +46,8 @@ public final class LeaderClient<Q, R> {
         this.env = env;
         this.protocol = protocol;
         this.members = List.copyOf(members);
-        this.link = new LeaderLink<>(env, members, Calls.envelope(protocol), new Session(), LeaderLink.slownessOfGateways(env));
+        this.link = new LeaderLink<>(
+                env, members, Calls.envelope(protocol), new Session(), LeaderLink.slownessOfGateways(env));
     }
 
     /**

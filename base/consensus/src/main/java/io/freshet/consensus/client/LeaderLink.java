@@ -1,8 +1,8 @@
 package io.freshet.consensus.client;
 
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
@@ -23,7 +23,7 @@ public final class LeaderLink<Q, R> {
     private static final int SILENT_TICKS = 5;
     // A link can stay silent for good, as when its far end loses power, so quiet ones are made afresh.
     private static final int STALE_TICKS = 60;
-private static final int GATEWAYS_AT_FULL_PACE = 12;
+    private static final int GATEWAYS_AT_FULL_PACE = 12;
 
     /** Hears the sessions of a {@link LeaderLink}. */
     public interface Listener<R> {
@@ -81,11 +81,11 @@ private static final int GATEWAYS_AT_FULL_PACE = 12;
     }
 
     /** The slowness for links that every gateway has to every group of some kind. */
-public static int slownessOfGateways(Env env) {
-return Math.clamp(Math.ceilDiv(env.config().names(Role.GATEWAY).size(), GATEWAYS_AT_FULL_PACE), 1, 3);
-}
+    public static int slownessOfGateways(Env env) {
+        return Math.clamp(Math.ceilDiv(env.config().names(Role.GATEWAY).size(), GATEWAYS_AT_FULL_PACE), 1, 3);
+    }
 
-/** Sends a message in the current session. Returns false, having sent nothing, if there is none. */
+    /** Sends a message in the current session. Returns false, having sent nothing, if there is none. */
     public boolean send(Q message) {
         if (session == null) {
             return false;

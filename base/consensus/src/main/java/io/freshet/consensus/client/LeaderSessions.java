@@ -64,7 +64,7 @@ public final class LeaderSessions {
         private boolean reading = true;
         private Link.@Nullable Listener<Q> listener;
         private int slowness = 1;
-private long beats;
+        private long beats;
         /** The beats that have passed since this end last sent anything. */
         private int quietBeats;
 

@@ -32,9 +32,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private static final Duration ROLL_CALL = Duration.ofMillis(200);
 
     /** Among many gateways, each has too few requests in a turn to share a message. While some are under way, the next wait for more. */
-private static final Duration GATHERING = Duration.ofMillis(6);
+    private static final Duration GATHERING = Duration.ofMillis(6);
 
-/** A commit isn't sent under a lease that has less than two thirds left. */
+    /** A commit isn't sent under a lease that has less than two thirds left. */
     private static final long FRESH_NANOS = WriteLease.TERM.toNanos() / 3;
 
     /** After a longer pause of this process, the lack of a receipt might only mean that it has been forgotten. */
@@ -69,7 +69,7 @@ private static final Duration GATHERING = Duration.ofMillis(6);
     private final long writerId;
     private final LeaderLink<Q, R> link;
     private final Timer ticker;
-private final Duration gathering;
+    private final Duration gathering;
     private final Tenures tenures = new Tenures();
 
     /** In the order of their ids. */
@@ -110,8 +110,8 @@ private final Duration gathering;
         this.writerId = env.random().nextLong();
         this.leaseEndNanos = env.nanoTime();
         int slowness = LeaderLink.slownessOfGateways(env);
-this.gathering = GATHERING.multipliedBy(slowness - 1L);
-this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
+        this.gathering = GATHERING.multipliedBy(slowness - 1L);
+        this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
         this.ticker = env.every(TICK, this::tick);
     }
 
@@ -121,8 +121,8 @@ this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
         unanswered.put(request.id, request);
         unsent.add(request);
         if (unsent.size() == 1 && unanswered.size() > 1 && gathering.isPositive()) {
-env.schedule(gathering, this::sendWaitingSoon);
-} else if (unsent.size() == 1) {
+            env.schedule(gathering, this::sendWaitingSoon);
+        } else if (unsent.size() == 1) {
             env.execute(this::sendWaiting);
         }
     }

@@ -1,13 +1,12 @@
 package io.freshet.runtime.config;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.codec.Tag;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -115,11 +114,11 @@ public record ShardMap(
     /** Whether the shard keeps the view, to serve it now or soon. */
     public boolean isKeptBy(int shard, Key view) {
         return keepers(view).contains(shard);
-}
+    }
 
-public List<Integer> keepers(Key view) {
-return phase == Phase.COPYING ? List.of(oldHome(view), newHome(view)) : List.of(newHome(view));
-}
+    public List<Integer> keepers(Key view) {
+        return phase == Phase.COPYING ? List.of(oldHome(view), newHome(view)) : List.of(newHome(view));
+    }
 
     /** Every shard that has or is getting views, in order. */
     public List<Integer> shards() {
@@ -131,19 +130,19 @@ return phase == Phase.COPYING ? List.of(oldHome(view), newHome(view)) : List.of(
             return all;
         }
         long lot = sources.hashCode();
-long[] draws = new long[all.size()];
-Arrays.setAll(draws, place -> Hashing.combine(lot, all.get(place)));
-long[] sorted = draws.clone();
-Arrays.sort(sorted);
-long last = sorted[Math.min(all.size(), Math.max(2, Math.ceilDiv(all.size(), parts))) - 1];
-List<Integer> winners = new ArrayList<>();
-for (int place = 0; place < draws.length; place++) {
-if (draws[place] <= last) { winners.add(all.get(place)); }
-}
-return winners;
-}
-
-    
+        long[] draws = new long[all.size()];
+        Arrays.setAll(draws, place -> Hashing.combine(lot, all.get(place)));
+        long[] sorted = draws.clone();
+        Arrays.sort(sorted);
+        long last = sorted[Math.min(all.size(), Math.max(2, Math.ceilDiv(all.size(), parts))) - 1];
+        List<Integer> winners = new ArrayList<>();
+        for (int place = 0; place < draws.length; place++) {
+            if (draws[place] <= last) {
+                winners.add(all.get(place));
+            }
+        }
+        return winners;
+    }
 
     private int draw(Key view, List<Integer> all) {
         List<Integer> shards = shardsFor(view.sources(), all);

@@ -154,10 +154,13 @@ final class Subscriber implements PgConnection.Listener {
     }
 
     /** The first frontier may take long, since all subscribers start together. So may others while the cluster warms up. */
-private void mindSilence() {
-PgConnection open = connection;
-if (open != null) {
-            audience.gateways().silence().ifPresent(silence -> open.closeAfterSilence(silence, () -> Clock.now() >= run.meters().window().start()));
+    private void mindSilence() {
+        PgConnection open = connection;
+        if (open != null) {
+            audience.gateways()
+                    .silence()
+                    .ifPresent(silence -> open.closeAfterSilence(
+                            silence, () -> Clock.now() >= run.meters().window().start()));
         }
     }
 

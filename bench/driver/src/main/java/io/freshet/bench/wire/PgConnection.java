@@ -1,6 +1,5 @@
 package io.freshet.bench.wire;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -8,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -96,14 +95,16 @@ public final class PgConnection {
     }
 
     /** From now on, closes the connection whenever nothing has arrived for this long, and the client minds. */
-public void closeAfterSilence(Duration silence, BooleanSupplier minds) {
-channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS) {
-@Override
-protected void readTimedOut(ChannelHandlerContext context) {
-if (minds.getAsBoolean()) { PgConnection.this.close(); }
-}
-});
-}
+    public void closeAfterSilence(Duration silence, BooleanSupplier minds) {
+        channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS) {
+            @Override
+            protected void readTimedOut(ChannelHandlerContext context) {
+                if (minds.getAsBoolean()) {
+                    PgConnection.this.close();
+                }
+            }
+        });
+    }
 
     /** The value that the server last reported for a setting, or the empty string. */
     public String parameter(String name) {
@@ -235,9 +236,8 @@ if (minds.getAsBoolean()) { PgConnection.this.close(); }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException
-                    
-                    || cause.getCause() instanceof SSLException)) {
+            if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
+
                 listener.broken(cause);
             }
             close();

@@ -54,7 +54,8 @@ final class JvmOptions {
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        options.addAll(isQuietController(node.role(), config) ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
+        options.addAll(
+                isQuietController(node.role(), config) ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
         options.addAll(compiler(node.role(), config, machine));
         if (node.role() == Role.WORKER) {
             options.addAll(forWorker(whole.cores()
@@ -149,10 +150,12 @@ final class JvmOptions {
     }
 
     private static boolean isQuietController(Role role, ClusterConfig config) {
-return role == Role.CONTROLLER && config.runsInOneFolder() && config.nodes().size() <= QUIET_CONTROLLER_NODES;
-}
+        return role == Role.CONTROLLER
+                && config.runsInOneFolder()
+                && config.nodes().size() <= QUIET_CONTROLLER_NODES;
+    }
 
-/** A few seconds' garbage at 40,000 commits a second. */
+    /** A few seconds' garbage at 40,000 commits a second. */
     private static long youngMb(Role role) {
         return switch (role) {
             case WORKER -> 512;
@@ -163,8 +166,7 @@ return role == Role.CONTROLLER && config.runsInOneFolder() && config.nodes().siz
 
     /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
     private static List<String> compiler(Role role, ClusterConfig config, Machine machine) {
-        if (machine.isSmall()
-                || isQuietController(role, config)) {
+        if (machine.isSmall() || isQuietController(role, config)) {
             return FIRST_COMPILER;
         }
         boolean isBulk = role == Role.WORKER || role == Role.CAPTURE;

@@ -1,6 +1,5 @@
 package io.freshet.gateway.monitor;
 
-import io.freshet.runtime.config.Role;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -10,6 +9,7 @@ import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
 import io.freshet.runtime.roll.RollReader;
 import java.time.Duration;
@@ -33,9 +33,9 @@ public final class Monitor {
     private static final Duration MAX_AGE = Duration.ofMillis(2500);
 
     private static final int GATEWAYS_A_PERIOD = 4;
-private static final int WATCHED_PERIODS = 3;
+    private static final int WATCHED_PERIODS = 3;
 
-private final Cluster cluster;
+    private final Cluster cluster;
     private final Env env;
     private final RollReader roll;
     private final HeadHistory heads = new HeadHistory();
@@ -44,8 +44,8 @@ private final Cluster cluster;
     private volatile List<RunLoad> load = List.of();
     private CompletableFuture<?> askingLoad = Futures.done();
     private volatile long periods;
-private volatile long askedAtPeriod = -WATCHED_PERIODS;
-private volatile @Nullable Sample latest;
+    private volatile long askedAtPeriod = -WATCHED_PERIODS;
+    private volatile @Nullable Sample latest;
     private volatile CompletableFuture<Sample> next = new CompletableFuture<>();
 
     /** Starts sampling on the cluster's loop. */
@@ -58,7 +58,9 @@ private volatile @Nullable Sample latest;
                     HEAD_PERIOD,
                     () -> heads.add(env.nanoTime(), cluster.controller().heads()));
             env.every(PERIOD, () -> {
-if (!isDue()) { return; }
+                if (!isDue()) {
+                    return;
+                }
                 roll.refresh();
                 refreshLoad();
                 // At an even pace, samples would keep step with the moments, and see only one part of their cycle.
@@ -73,7 +75,7 @@ if (!isDue()) { return; }
      */
     public CompletableFuture<Overview> overview(Job job, User user) {
         askedAtPeriod = periods;
-Sample known = latest;
+        Sample known = latest;
         CompletableFuture<Sample> sample = (known != null
                                 && isRecent(known)
                                 && known.catalogVersion() == cluster.catalog().version()
@@ -91,15 +93,16 @@ Sample known = latest;
     }
 
     /** A sample costs the controller and every shard. So among many gateways, those that nobody is watching take turns. */
-private boolean isDue() {
-long period = periods + 1;
-periods = period;
-List<String> gateways = env.config().names(Role.GATEWAY);
-int turns = Math.max(1, gateways.size() / GATEWAYS_A_PERIOD);
-return period - askedAtPeriod <= WATCHED_PERIODS || (period + gateways.indexOf(env.self().name())) % turns == 0;
-}
+    private boolean isDue() {
+        long period = periods + 1;
+        periods = period;
+        List<String> gateways = env.config().names(Role.GATEWAY);
+        int turns = Math.max(1, gateways.size() / GATEWAYS_A_PERIOD);
+        return period - askedAtPeriod <= WATCHED_PERIODS
+                || (period + gateways.indexOf(env.self().name())) % turns == 0;
+    }
 
-private boolean isRecent(Sample sample) {
+    private boolean isRecent(Sample sample) {
         return env.nanoTime() - sample.begunNanos() < MAX_AGE.toNanos();
     }
 

@@ -54,7 +54,7 @@ public final class ControllerClient {
     private final LagClock clock;
     private final FutureTime futureTime;
     private @Nullable CatalogWriter writer;
-private @Nullable Bookmark catalogKnownAt;
+    private @Nullable Bookmark catalogKnownAt;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
     private volatile Map<Long, List<String>> workersOfRun = Map.of();
     private volatile Frontier heads = Frontier.EMPTY;
@@ -323,7 +323,7 @@ private @Nullable Bookmark catalogKnownAt;
 
     private void adopt(Catalog catalog) {
         catalogKnownAt = null;
-cache.replace(catalog);
+        cache.replace(catalog);
         watch.send(new Watch.Seen(catalog.version()));
     }
 
@@ -369,7 +369,7 @@ cache.replace(catalog);
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();
-catalogKnownAt = pulse.log();
+                    catalogKnownAt = pulse.log();
                     futureTime.heard(pulse.time());
                 }
                 case Watch.Groups all -> {
