@@ -127,7 +127,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
             out.println("warm-up " + tick.line());
         }
         if (run.history() != null) {
-            run.history().flush();
+            run.history().flushSome();
         }
     }
 }

@@ -86,6 +86,12 @@ public final class Acks {
                 : page.times().getPlain((int) (position % PAGE_SIZE));
     }
 
+    /** The same, but at the latest now. A frontier may overtake the acknowledgement of a commit that it holds, which then waited not at all. */
+    long timeBy(long position, long now) {
+        long time = timeOf(position);
+        return time == Clock.NEVER ? now : Math.min(time, now);
+    }
+
     /** The time of the first position after this one that has been acknowledged, or {@link Clock#NEVER}. */
     long firstTimeAfter(long position, long upTo) {
         for (long next = position + 1; next <= Math.min(upTo, highest()); next++) {

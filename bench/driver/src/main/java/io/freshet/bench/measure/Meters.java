@@ -1,5 +1,8 @@
 package io.freshet.bench.measure;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import java.util.Comparator;
@@ -16,7 +19,7 @@ import org.HdrHistogram.Recorder;
 /** All the timings of one run. */
 public final class Meters {
     private static final int KEPT_SECONDS = 900;
-    private static final long BURST_NANOS = Clock.MILLISECOND / 2;
+    private static final long MOST_TIMED_AT_ONCE = 10_000;
     private static final long STALLED_NANOS = 2 * Clock.SECOND;
 
     private final Histogram sinks = new Histogram(Percentiles.DIGITS);
@@ -32,6 +35,8 @@ public final class Meters {
     private final List<ViewFreshness> views = new CopyOnWriteArrayList<>();
     private final Recorder recentFreshness = new Recorder(Percentiles.DIGITS);
     private final AtomicLong worstResumed = new AtomicLong();
+    private final Map<Bursts.Span, Bursts> longSpans = new ConcurrentHashMap<>();
+    private final Queue<Runnable> unrecorded = new ConcurrentLinkedQueue<>();
     private final int stride;
     private long lastTick = Clock.now();
     private boolean isOut;
@@ -163,6 +168,8 @@ public final class Meters {
 
     /** The freshness of the whole window. Call it once the subscribers' loops have ended. */
     public Freshness freshness() {
+        unrecorded.forEach(Runnable::run);
+        unrecorded.clear();
         Histogram probes = new Histogram(Percentiles.DIGITS);
         Histogram others = new Histogram(Percentiles.DIGITS);
         for (ViewFreshness view : views) {
@@ -204,24 +211,14 @@ public final class Meters {
         }
     }
 
-    /** Commits are acknowledged in bursts. Each burst is recorded at once, with the longest wait of any in it. */
+    /** After a stall, timing each subscriber on a million commits would keep the others of its loop waiting. So that is done at the end. */
     private void time(Acks times, long from, long to, long now, int step, Histogram histogram) {
-        long burstStart = 0;
-        long burstSize = 0;
-        for (long position = from + 1; position <= to; position += step == 1 ? 1 : step - position % step) {
-            long acknowledged = acknowledgedBy(times, position, now);
-            if (!window.contains(acknowledged)) {
-                continue;
-            }
-            if (burstSize > 0 && Math.abs(acknowledged - burstStart) > BURST_NANOS) {
-                histogram.recordValueWithCount(now - burstStart, burstSize);
-                burstSize = 0;
-            }
-            burstStart = burstSize == 0 ? acknowledged : Math.min(burstStart, acknowledged);
-            burstSize += step == 1 || position % step != 0 ? 1 : step;
-        }
-        if (burstSize > 0) {
-            histogram.recordValueWithCount(now - burstStart, burstSize);
+        Bursts.Span span = new Bursts.Span(times, from, to, step);
+        if (to - from <= MOST_TIMED_AT_ONCE) {
+            Bursts.record(span, window, now, histogram);
+        } else {
+            Bursts bursts = longSpans.computeIfAbsent(span, _ -> new Bursts(span, window, now));
+            unrecorded.add(() -> bursts.record(now, histogram));
         }
     }
 
@@ -237,7 +234,7 @@ public final class Meters {
             for (long position = (times.lastWithin(from.positions()[i]) / step + 1) * step;
                     position <= last;
                     position += step) {
-                recentFreshness.recordValue(now - acknowledgedBy(times, position, now));
+                recentFreshness.recordValue(now - times.timeBy(position, now));
             }
         }
     }
@@ -255,12 +252,6 @@ public final class Meters {
             longest = acknowledged == Clock.NEVER ? longest : Math.max(longest, now - acknowledged);
         }
         return longest;
-    }
-
-    /** A frontier may overtake the acknowledgement of a commit that it holds, and then that commit waited not at all. */
-    private static long acknowledgedBy(Acks times, long position, long now) {
-        long time = times.timeOf(position);
-        return time == Clock.NEVER ? now : Math.min(time, now);
     }
 
     private static double p99(ViewFreshness view) {

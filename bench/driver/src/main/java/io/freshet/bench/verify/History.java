@@ -20,10 +20,16 @@ import java.util.stream.Stream;
  * each after its commit's position and whether it was deleted.
  */
 public final class History {
+    /** A commit with more changes is a piece of a bulk load. */
+    private static final int MOST_CHANGES = 100;
+
+    private static final int BULK_CHANGES_AT_ONCE = 50_000;
+
     private record Entry(long position, Commit commit) {}
 
     private final Path directory;
     private final Queue<Entry> unwritten = new ConcurrentLinkedQueue<>();
+    private final Queue<Entry> unwrittenBulk = new ConcurrentLinkedQueue<>();
 
     public History(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -36,7 +42,7 @@ public final class History {
 
     /** Never blocks, so that a busy disk can't delay an event loop. The commit is kept until the next flush. */
     public void committed(long position, Commit commit) {
-        unwritten.add(new Entry(position, commit));
+        (commit.changes().size() > MOST_CHANGES ? unwrittenBulk : unwritten).add(new Entry(position, commit));
     }
 
     /** Records a change to the table that is read from the next copy of the workload. */
@@ -48,9 +54,22 @@ public final class History {
         return directory.resolve("borrowed.changed.tsv");
     }
 
-    public synchronized void flush() {
+    public void flush() {
+        write(unwritten, Long.MAX_VALUE);
+        write(unwrittenBulk, Long.MAX_VALUE);
+    }
+
+    /** Leaves most of a bulk load for later, since writing it would take a core from the cluster just when that is being timed. */
+    public void flushSome() {
+        write(unwritten, Long.MAX_VALUE);
+        write(unwrittenBulk, BULK_CHANGES_AT_ONCE);
+    }
+
+    private synchronized void write(Queue<Entry> entries, long mostChanges) {
         Map<Table, StringBuilder> lines = new EnumMap<>(Table.class);
-        for (Entry entry = unwritten.poll(); entry != null; entry = unwritten.poll()) {
+        for (long changes = 0; changes < mostChanges && !entries.isEmpty(); ) {
+            Entry entry = entries.remove();
+            changes += entry.commit().changes().size();
             for (Change change : entry.commit().changes()) {
                 StringBuilder out = lines.computeIfAbsent(change.table(), _ -> new StringBuilder());
                 out.append(entry.position()).append(change.isDelete() ? "\tt\t" : "\tf\t");

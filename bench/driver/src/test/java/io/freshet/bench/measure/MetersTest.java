@@ -33,6 +33,21 @@ class MetersTest {
     }
 
     @Test
+    void aLongLeapIsTimedByWhenEachProbeReceivedIt() {
+        ViewFreshness later = meters.watch("w");
+        later.probeStartedAt(at(0));
+        for (int position = 1001; position <= 30_000; position++) {
+            meters.acks("s").record(position, millis(position));
+        }
+        view.probeReceived(at(30_000), millis(31_000));
+        later.probeReceived(at(30_000), millis(41_000));
+
+        Percentiles probes = meters.freshness().probes();
+        assertThat(probes.p50()).isCloseTo(21_000, withinPercentage(1));
+        assertThat(probes.max()).isCloseTo(41_000, withinPercentage(1));
+    }
+
+    @Test
     void anotherSubscriberIsTimedOnTheStepThatBroughtItRows() {
         for (int position = 100; position <= 1000; position += 100) {
             view.probeReceived(at(position), millis(position + 10));
