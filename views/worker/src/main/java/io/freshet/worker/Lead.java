@@ -145,10 +145,8 @@ final class Lead {
         long now = env.nanoTime();
         long replayedTick = horizon.tickMicros(now);
         PublisherStatus status = publisher.status();
-        boolean standsBy = rank == 0 && phase == Phase.READY && status.leased() == 0 && !publisher.hasDesertedViews();
-        long furthest = standsBy
-                ? pause.limit(publisher.holdersStep().orElse(null), status.storeVersion(), now)
-                : Long.MAX_VALUE;
+        boolean standsBy = standsBy(status);
+        long furthest = pauseLimit(status);
         boolean paced = phase == Phase.READY && pace.isSlow() && leapLimit() == Long.MAX_VALUE;
         List<Moment> steps = new ArrayList<>();
         while (!backlog.isEmpty()
@@ -179,6 +177,21 @@ final class Lead {
             owed[branch] += steps.size();
         }
         return steps;
+    }
+
+    /** Whether a standby is to leave off a big step that it has begun, since the holder turns out to be at work after all. */
+    boolean givesWay(Moment step) {
+        return pauseLimit(publisher.status()) < step.seq() && waits(Publisher.ANNOUNCING_PERIOD);
+    }
+
+    private boolean standsBy(PublisherStatus status) {
+        return rank == 0 && phase == Phase.READY && status.leased() == 0 && !publisher.hasDesertedViews();
+    }
+
+    private long pauseLimit(PublisherStatus status) {
+        return standsBy(status)
+                ? pause.limit(publisher.holdersStep().orElse(null), status.storeVersion(), env.nanoTime())
+                : Long.MAX_VALUE;
     }
 
     /**

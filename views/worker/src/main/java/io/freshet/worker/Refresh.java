@@ -358,6 +358,9 @@ final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Ori
     }
 
     private boolean read() {
+        if (givesWay()) {
+            return false;
+        }
         StepInput.Portion portion = gate.poll();
         if (portion == null) {
             return tidy();
@@ -382,12 +385,17 @@ final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Ori
     private boolean flow() {
         exchange.sendOutput(slices.output());
         StepInput.Portion portion =
-                state == State.FLOWING && moreInput && slices.takesFreePass(gate.passesAhead()) ? gate.poll() : null;
+                state == State.FLOWING && moreInput && slices.takesFreePass(gate.passesAhead()) && !givesWay() ? gate.poll() : null;
         if (portion != null) {
             take(portion);
             slices.addFreePass(portion, priority());
         }
         return portion != null;
+    }
+
+    /** Other ranges would take one that stood still in a step for lost. */
+    private boolean givesWay() {
+        return moreInput && lead != null && run.workers().size() == 1 && lead.givesWay(step);
     }
 
     private void take(StepInput.Portion portion) {

@@ -45,7 +45,7 @@ final class StandbyPause {
         announcedNanos = underWay == null ? announcedNanos : nowNanos;
         if (first != null) {
             if ((underWay != null && underWay.from() == first.from()) || lingers(underWay != null, nowNanos)) {
-                return first.from();
+                return nowNanos - movedNanos < SILENCE_NANOS ? first.from() : Long.MAX_VALUE;
             }
             if (nowNanos - beganNanos >= LINGER_NANOS) {
                 mayLingerNanos = nowNanos + BETWEEN_BURSTS_NANOS;
@@ -62,7 +62,6 @@ final class StandbyPause {
     private boolean lingers(boolean isBurstOn, long nowNanos) {
         return beganNanos - mayLingerNanos >= 0
                 && nowNanos - beganNanos < LINGER_NANOS
-                && nowNanos - movedNanos < SILENCE_NANOS
                 && (isBurstOn
                         || (announcedNanos - beganNanos >= LEAST_BURST_NANOS
                                 && first != null

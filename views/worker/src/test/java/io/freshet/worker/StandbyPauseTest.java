@@ -34,6 +34,15 @@ class StandbyPauseTest {
     }
 
     @Test
+    void itLingersAgainIfTheyWereOnlyHeldUp() {
+        longStep(10);
+        smallSteps(2);
+        now += 7 * TICK_NANOS;
+        assertThat(pause.limit(null, version, now)).isEqualTo(Long.MAX_VALUE);
+        assertThat(smallSteps(1)).isEqualTo(10);
+    }
+
+    @Test
     void itStaysOneStepBehindAHolderWhoseStepsAreAllLong() {
         IntStream.range(0, 9).forEach(_ -> longStep(10));
         for (int step = 0; step < 60; step++) {

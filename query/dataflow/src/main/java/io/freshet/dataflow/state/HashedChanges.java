@@ -161,6 +161,19 @@ final class HashedChanges extends Changes {
                 << SIGNATURE_SHIFT;
     }
 
+    /** Called for each bucket in turn, it has the chains in the cache before they are needed. It overwrites {@code firsts}. */
+    private void walkAhead(long[] table, int next, int[] firsts) {
+        if (next % WALKED_TOGETHER != 0) {
+            return;
+        }
+        int chains = 0;
+        for (int at = next; at < Math.min(next + WALKED_TOGETHER, table.length); at++) {
+            firsts[chains] = (int) table[at];
+            chains += table[at] != 0 && lengthOf(table[at]) < LONG_CHAIN ? 1 : 0;
+        }
+        walk(firsts, chains);
+    }
+
     /** Brings short chains into the cache, given their first records, which it overwrites. */
     private void walk(int[] records, int count) {
         for (int open = count; open > 0; ) {
@@ -209,8 +222,10 @@ final class HashedChanges extends Changes {
         setBuckets(old.length * times);
         searched.clear();
         crowd = 0;
-        for (long bucket : old) {
-            for (int record = firstOf(bucket); record != NONE; ) {
+        int[] firsts = new int[WALKED_TOGETHER];
+        for (int at = 0; at < old.length; at++) {
+            walkAhead(old, at, firsts);
+            for (int record = firstOf(old[at]); record != NONE; ) {
                 int next = arena.getInt(record, NEXT);
                 link(record, hashOf(record));
                 record = next;
@@ -246,24 +261,13 @@ final class HashedChanges extends Changes {
 
         void visitUpTo(int end) {
             for (; next < end; next++) {
-                if (next % WALKED_TOGETHER == 0) {
-                    walkAhead();
-                }
+                walkAhead(buckets, next, firsts);
                 chain.of(firstOf(buckets[next]));
                 for (int place = 0; place < chain.size(); place++) {
                     chain.copy(place, string);
                     visitor.accept(string, chain.count(place));
                 }
             }
-        }
-
-        private void walkAhead() {
-            int chains = 0;
-            for (int at = next; at < Math.min(next + WALKED_TOGETHER, buckets.length); at++) {
-                firsts[chains] = (int) buckets[at];
-                chains += buckets[at] != 0 && lengthOf(buckets[at]) < LONG_CHAIN ? 1 : 0;
-            }
-            walk(firsts, chains);
         }
     }
 

@@ -117,7 +117,7 @@ final class JvmOptions {
                 "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:MaxNewSize=" + youngMb + "m",
                 "-XX:G1HeapRegionSize=" + (isSmall ? 1 : 4) + "m",
-                "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
+                "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 60 : 10),
                 // With these three, a heap stays near the size of its contents.
                 "-XX:GCTimeRatio=" + (isSmall ? 1 : 4),
                 "-XX:MinHeapFreeRatio=5",
