@@ -3,7 +3,6 @@ package io.freshet.runtime.real;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandleProxies;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.IntUnaryOperator;
@@ -16,21 +15,15 @@ final class Niceness {
     static ThreadFactory threads(String prefix, int niceness) {
         ThreadFactory plain = Thread.ofPlatform().daemon().name(prefix, 1).factory();
         return task -> plain.newThread(() -> {
-            if (niceness > 0 && "Linux".equals(System.getProperty("os.name"))) {
-                var _ = Libc.NICE.applyAsInt(niceness);
+            if (niceness > 0 && Libc.IS_PRESENT) {
+                var _ = Linked.NICE.applyAsInt(niceness);
             }
             task.run();
         });
     }
 
-    /** Linking takes a while, so only a process that needs it does it. */
-    private static final class Libc {
-        @SuppressWarnings("restricted") // The descriptor is that of int nice(int).
+    private static final class Linked {
         static final IntUnaryOperator NICE = MethodHandleProxies.asInterfaceInstance(
-                IntUnaryOperator.class,
-                Linker.nativeLinker()
-                        .downcallHandle(
-                                Linker.nativeLinker().defaultLookup().findOrThrow("nice"),
-                                FunctionDescriptor.of(JAVA_INT, JAVA_INT)));
+                IntUnaryOperator.class, Libc.function("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT)));
     }
 }

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -81,15 +80,15 @@ final class WriteBack {
 
     /** Unlike a sync, this commits no journal and flushes no cache. Whoever reads the file finds out if it failed. */
     static void writePiece(Path file, long position) {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
+        if (!Libc.IS_PRESENT) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), Libc.READ_CLOSE_ON_EXEC);
+            int descriptor = (int) Linked.OPEN.invokeExact(arena.allocateFrom(file.toString()), Linked.READ_CLOSE_ON_EXEC);
             if (descriptor >= 0) {
                 var _ = (int)
-                        Libc.SYNC_RANGE.invokeExact(descriptor, position, (long) PIECE_BYTES, Libc.WRITE_AND_WAIT);
-                var _ = (int) Libc.CLOSE.invokeExact(descriptor);
+                        Linked.SYNC_RANGE.invokeExact(descriptor, position, (long) PIECE_BYTES, Linked.WRITE_AND_WAIT);
+                var _ = (int) Linked.CLOSE.invokeExact(descriptor);
             }
         } catch (Throwable e) {
             throw new IllegalStateException("libc could not be called", e);
@@ -97,7 +96,7 @@ final class WriteBack {
     }
 
     /** Linking takes a while, so only a process that needs it does it. */
-    private static final class Libc {
+    private static final class Linked {
         static final int READ_CLOSE_ON_EXEC = 0x80000;
         static final int WRITE_AND_WAIT = 7;
 
@@ -105,11 +104,8 @@ final class WriteBack {
         static final MethodHandle SYNC_RANGE = function("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle CLOSE = function("close", JAVA_INT);
 
-        @SuppressWarnings("restricted") // The descriptors are those of the manual.
         private static MethodHandle function(String name, MemoryLayout... arguments) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+            return Libc.function(name, FunctionDescriptor.of(JAVA_INT, arguments));
         }
     }
 }

@@ -137,6 +137,11 @@ final class JvmOptions {
             // files of dropped maps.
             options.add("-XX:MaxTenuringThreshold=0");
         }
+        if (role == Role.WORKER && heapMb >= 8 * youngMb) {
+            // The young generation gets only what is free, less G1's reserve. With a twentieth free, a big step
+            // stood still for a fifth of its time. See journal/first-big-step.md.
+            options.addAll(List.of("-XX:MinHeapFreeRatio=20", "-XX:MaxHeapFreeRatio=25", "-XX:G1ReservePercent=2"));
+        }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each
             // collection than whenever they have changed, and a smaller young generation would shorten no pause.

@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.runtime.real.CoreClaims;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
@@ -95,6 +96,7 @@ public final class NodeProcesses {
         Machine machine = Machine.current().plannedFor(config);
         command.add(System.getProperty("java.home") + "/bin/java");
         command.addAll(JvmOptions.of(spec, config, machine));
+        command.add("-D" + CoreClaims.PROPERTY + "=" + folder.coresFile().toAbsolutePath());
         command.addAll(moreJvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(identity(node));
