@@ -79,16 +79,21 @@ public final class RowBuilder {
         data = Allowance.grow(data, Math.toIntExact(length + most), length);
         byte[] out = data;
         int at = length;
-        for (int row = 0; row < size; row++) {
-            int start = at;
-            for (int i = 0; i < keyColumns; i++) {
-                at = columns[i].encode(row, out, at);
+        if (keyColumns == 0) {
+            Arrays.fill(keyLengths, 0, size, 0);
+            Arrays.fill(ends, 1, size + 1, at);
+        }
+        // One loop, since setting up an inner one over a few columns takes a quarter of the time.
+        for (int row = 0, column = 0, start = at; row < size && column < columns.length; ) {
+            at = columns[column++].encode(row, out, at);
+            if (column == keyColumns) {
+                keyLengths[row] = at - start;
             }
-            keyLengths[row] = at - start;
-            for (int i = keyColumns; i < columns.length; i++) {
-                at = columns[i].encode(row, out, at);
+            if (column == columns.length) {
+                column = 0;
+                ends[++row] = at;
+                start = at;
             }
-            ends[row + 1] = at;
         }
         length = at;
     }
