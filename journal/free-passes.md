@@ -81,6 +81,8 @@ many cores idle. It should be tried again with the order changed.
 - The shard applies a view on one thread. It ended 0 to 0.2 s after the worker in the table above, so that was left.
 - Computing before the commit is the only design we see that keeps 2 s at any size. A standby could take the pieces while its holder goes on, and the shard already forks a view to stage a step. It needs two leases on a view at once.
 
+[The next entry](first-big-step.md) goes on from here.
+
 ## What failed
 
 **Free passes lost rows**, from `0e155d16` until `ec1395e1`. A pass took one megabyte of a slice's output, to bound the heap, and left the rest. But a tally may not be added to while it is half taken, so a second change to a

@@ -385,7 +385,9 @@ final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Ori
     private boolean flow() {
         exchange.sendOutput(slices.output());
         StepInput.Portion portion =
-                state == State.FLOWING && moreInput && slices.takesFreePass(gate.passesAhead()) && !givesWay() ? gate.poll() : null;
+                state == State.FLOWING && moreInput && slices.takesFreePass(gate.passesAhead()) && !givesWay()
+                        ? gate.poll()
+                        : null;
         if (portion != null) {
             take(portion);
             slices.addFreePass(portion, priority());

@@ -39,7 +39,9 @@ public final class CoreClaims {
     CoreClaims(Cores cores, @Nullable String file) {
         this.cores = cores;
         try {
-            shared = file == null ? null : FileChannel.open(Path.of(file), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            shared = file == null
+                    ? null
+                    : FileChannel.open(Path.of(file), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         } catch (IOException e) {
             goOnAlone(e);
         }

@@ -84,7 +84,8 @@ final class WriteBack {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) Linked.OPEN.invokeExact(arena.allocateFrom(file.toString()), Linked.READ_CLOSE_ON_EXEC);
+            int descriptor =
+                    (int) Linked.OPEN.invokeExact(arena.allocateFrom(file.toString()), Linked.READ_CLOSE_ON_EXEC);
             if (descriptor >= 0) {
                 var _ = (int)
                         Linked.SYNC_RANGE.invokeExact(descriptor, position, (long) PIECE_BYTES, Linked.WRITE_AND_WAIT);

@@ -28,7 +28,8 @@ final class Bursts {
     /** Records their waits until this time. */
     void record(long until, Histogram histogram) {
         for (int i = 0; i < startsAndSizes.size(); i += 2) {
-            histogram.recordValueWithCount(Math.max(0, until - startsAndSizes.getLong(i)), startsAndSizes.getLong(i + 1));
+            histogram.recordValueWithCount(
+                    Math.max(0, until - startsAndSizes.getLong(i)), startsAndSizes.getLong(i + 1));
         }
     }
 

@@ -1,10 +1,10 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.runtime.real.CoreClaims;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.CoreClaims;
 import io.freshet.runtime.real.Durably;
 import java.io.Closeable;
 import java.io.File;
