@@ -301,8 +301,19 @@ public final class Writers implements AutoCloseable {
 
         void submit(Commit commit, long due) {
             unfinished.incrementAndGet();
-            new Write(this, commit, due).enqueue();
-        }
+            Lane sender = hasRoomFor(commit) ? this : lanes.stream().filter(other -> other.hasRoomFor(commit)).findFirst().orElse(this);
+Write write = new Write(sender, commit, due);
+if (equals(sender)) {
+write.enqueue();
+} else {
+// Otherwise one slow relay would set the pace of all.
+sender.loop.execute(run.supervisor().watched(write::enqueue));
+}
+}
+
+boolean hasRoomFor(Commit commit) { return poolFor(commit).hasRoom(); }
+
+Pool poolFor(Commit commit) { return Check.notNull(pools.get(commit.source()), "a source's pool"); }
 
         void release(Commit commit, long now) {
             if (saved.isEmpty()) {
@@ -358,7 +369,7 @@ public final class Writers implements AutoCloseable {
         }
 
         void enqueue() {
-            Check.notNull(lane.pools.get(commit.source()), "a source's pool").submit(this);
+            lane.poolFor(commit).submit(this);
         }
 
         @Override

@@ -33,6 +33,7 @@ public final class Pool {
     private final Consumer<Throwable> onBroken;
     private final Deque<Member> idle = new ArrayDeque<>();
     private final Deque<Job> backlog = new ArrayDeque<>();
+private volatile boolean hasRoom;
 
     public Pool(EventLoop loop, List<Endpoint> servers, int size, Consumer<Throwable> onBroken) {
         this.loop = loop;
@@ -47,12 +48,16 @@ public final class Pool {
     public void submit(Job job) {
         backlog.add(job);
         Member member = idle.pollLast();
+hasRoom = !idle.isEmpty();
         if (member != null) {
             member.takeNextJob();
         }
     }
 
-    /** How many jobs are waiting for a connection. */
+    /** Whether a connection was idle just now. Any thread may ask. */
+public boolean hasRoom() { return hasRoom; }
+
+/** How many jobs are waiting for a connection. */
     public int backlog() {
         return backlog.size();
     }
@@ -73,6 +78,7 @@ public final class Pool {
             } while (job != null && !job.send(connection));
             if (job == null) {
                 idle.addLast(this);
+hasRoom = true;
             }
         }
 
@@ -103,6 +109,7 @@ public final class Pool {
         @Override
         public void closed() {
             idle.remove(this);
+hasRoom = !idle.isEmpty();
             if (job != null) {
                 job.lost();
             }
