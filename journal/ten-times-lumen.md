@@ -13,3 +13,5 @@ The first try at ten copies ended with a controller that kept changing leaders. 
 4. Three copies at the same density of clients: do the machines carry the packets, and what do a lost machine and a lost zone do?
 5. Lumen with 200 workers on six of twelve machines: does it keep a p99 of 100 ms when runs are apart from their replicas and stores?
 6. A billion rows, with standbys and default settings. They don't fit on one machine. Its 30 sources and 6,000 views also try the mended controller.
+
+Three copies showed that relays of two cores held the driver back, and that workers need machines with room to spare when a zone goes. So question 2 is tried again, with both.

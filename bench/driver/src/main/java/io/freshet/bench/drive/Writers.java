@@ -301,19 +301,28 @@ public final class Writers implements AutoCloseable {
 
         void submit(Commit commit, long due) {
             unfinished.incrementAndGet();
-            Lane sender = hasRoomFor(commit) ? this : lanes.stream().filter(other -> other.hasRoomFor(commit)).findFirst().orElse(this);
-Write write = new Write(sender, commit, due);
-if (equals(sender)) {
-write.enqueue();
-} else {
-// Otherwise one slow relay would set the pace of all.
-sender.loop.execute(run.supervisor().watched(write::enqueue));
-}
-}
+            Lane sender = hasRoomFor(commit)
+                    ? this
+                    : lanes.stream()
+                            .filter(other -> other.hasRoomFor(commit))
+                            .findFirst()
+                            .orElse(this);
+            Write write = new Write(sender, commit, due);
+            if (equals(sender)) {
+                write.enqueue();
+            } else {
+                // Otherwise one slow relay would set the pace of all.
+                sender.loop.execute(run.supervisor().watched(write::enqueue));
+            }
+        }
 
-boolean hasRoomFor(Commit commit) { return poolFor(commit).hasRoom(); }
+        boolean hasRoomFor(Commit commit) {
+            return poolFor(commit).hasRoom();
+        }
 
-Pool poolFor(Commit commit) { return Check.notNull(pools.get(commit.source()), "a source's pool"); }
+        Pool poolFor(Commit commit) {
+            return Check.notNull(pools.get(commit.source()), "a source's pool");
+        }
 
         void release(Commit commit, long now) {
             if (saved.isEmpty()) {

@@ -33,7 +33,7 @@ public final class Pool {
     private final Consumer<Throwable> onBroken;
     private final Deque<Member> idle = new ArrayDeque<>();
     private final Deque<Job> backlog = new ArrayDeque<>();
-private volatile boolean hasRoom;
+    private volatile boolean hasRoom;
 
     public Pool(EventLoop loop, List<Endpoint> servers, int size, Consumer<Throwable> onBroken) {
         this.loop = loop;
@@ -48,16 +48,18 @@ private volatile boolean hasRoom;
     public void submit(Job job) {
         backlog.add(job);
         Member member = idle.pollLast();
-hasRoom = !idle.isEmpty();
+        hasRoom = !idle.isEmpty();
         if (member != null) {
             member.takeNextJob();
         }
     }
 
     /** Whether a connection was idle just now. Any thread may ask. */
-public boolean hasRoom() { return hasRoom; }
+    public boolean hasRoom() {
+        return hasRoom;
+    }
 
-/** How many jobs are waiting for a connection. */
+    /** How many jobs are waiting for a connection. */
     public int backlog() {
         return backlog.size();
     }
@@ -78,7 +80,7 @@ public boolean hasRoom() { return hasRoom; }
             } while (job != null && !job.send(connection));
             if (job == null) {
                 idle.addLast(this);
-hasRoom = true;
+                hasRoom = true;
             }
         }
 
@@ -109,7 +111,7 @@ hasRoom = true;
         @Override
         public void closed() {
             idle.remove(this);
-hasRoom = !idle.isEmpty();
+            hasRoom = !idle.isEmpty();
             if (job != null) {
                 job.lost();
             }

@@ -40,6 +40,8 @@ public final class Planner {
     /** A group whose steps take longer would only hold up any that it was merged with. */
     private static final long SLOW_STEP_MICROS = 250_000;
 
+    private static final int WORKERS_A_REBUILD = 4;
+
     private final MomentLog moments;
     private final int copies;
     private final RandomGenerator random;
@@ -329,10 +331,26 @@ public final class Planner {
             }
             List<Run> staying = group.staying().stream().map(Member::run).toList();
             if (staying.size() < copies && hasWorkerBesides(staying)) {
-                shortages.add(new Shortage(group.id(), group.views(), latest, staying));
+                if (!mustQueue(group)) {
+                    shortages.add(new Shortage(group.id(), group.views(), latest, staying));
+                }
             } else if (!group.isMoving() && group.runs(RunHealth::isReady).size() >= copies) {
                 stop(group.spares(copies));
             }
+        }
+
+        /** When machines fall silent, the rest have just been given their load. To build all the lost standbys at once would stall the holders. */
+        private boolean mustQueue(Group group) {
+            if (group.runs(RunHealth::isReady).isEmpty()
+                    || group.runs(health -> health.silentWorker() != null).isEmpty()) {
+                return false;
+            }
+            long building = situation.groups().stream()
+                    .flatMap(each -> each.runs(health -> health.isSound() && !health.isReady()).stream())
+                    .filter(run -> age(run).compareTo(HEAD_START) < 0)
+                    .count();
+            return building + shortages.size()
+                    >= Math.max(2, situation.workers().size() / WORKERS_A_REBUILD);
         }
 
         /** A checkpoint whose workers come back late still beats the fills that began meanwhile. */
