@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ViewIntake implements MapOwner {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
     private static final Duration FAILING_VIEW_PAUSE = Duration.ofMillis(500);
+    /** A subscription's first update is a copy, which a load would keep for long. A read shares the mirror's rows. */
+    private static final long MOST_KEPT_BYTES = 1 << 20;
 
     /** Hears it on the loop. */
     interface Listener {
@@ -82,16 +84,11 @@ final class ViewIntake implements MapOwner {
         frontier = moment.frontier();
         subscribe();
         if (needsContents || counts != null) {
-            isReading = true;
-            pin = env.mirror().pin(moment);
-            pinnedRead = pin.read(view, Exprs.TRUE);
-            var _ = pinnedRead.whenComplete((rows, failure) -> env.loop().execute(() -> {
-                if (failure == null) {
-                    readContents(rows.rows(), moment, this::unpin);
-                } else if (!isClosed) {
-                    listener.onEnded(new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its version is no longer kept"));
-                }
-            }));
+            readContentsAt(
+                    moment,
+                    () -> {},
+                    () -> listener.onEnded(
+                            new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its version is no longer kept")));
         }
     }
 
@@ -188,7 +185,10 @@ final class ViewIntake implements MapOwner {
             return;
         }
         Moment moment = update.moment();
-        if (frontier == null) {
+        if (frontier == null && update.heapBytes() > MOST_KEPT_BYTES) {
+            readContentsAt(
+                    moment, () -> reach(moment), () -> readContents(update.changes(), moment, () -> reach(moment)));
+        } else if (frontier == null) {
             readContents(update.changes(), moment, () -> reach(moment));
         } else {
             read(update.changes(), 0, batch -> pending.add(batch), () -> reach(moment));
@@ -212,6 +212,20 @@ final class ViewIntake implements MapOwner {
             env.loop().schedule(FAILING_VIEW_PAUSE, this::subscribe);
             listener.onReached();
         }
+    }
+
+    private void readContentsAt(Moment moment, Runnable then, Runnable otherwise) {
+        isReading = true;
+        pin = env.mirror().pin(moment);
+        pinnedRead = pin.read(view, Exprs.TRUE);
+        var _ = pinnedRead.whenComplete((rows, failure) -> env.loop().execute(() -> {
+            unpin();
+            if (failure == null) {
+                readContents(rows.rows(), moment, then);
+            } else if (!isClosed) {
+                otherwise.run();
+            }
+        }));
     }
 
     private void readContents(List<RowBatch> rows, Moment moment, Runnable then) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A digest of the value that a topic has for each key, in each partition. Past a few megabytes it is kept on disk. */
 final class HeldRecords {
-    private static final int MEMORY_BYTES = 16 << 20;
+    private static final int MEMORY_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 96;
     private static final byte[] ABSENT = {};
 

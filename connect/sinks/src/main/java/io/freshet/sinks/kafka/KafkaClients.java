@@ -33,7 +33,7 @@ final class KafkaClients {
     /** Time enough to abort an open transaction, which would hold the topic's consumers up. */
     private static final Duration GOODBYE = Duration.ofSeconds(2);
 
-    private static final int BUFFER_BYTES = 16 << 20;
+    private static final int BUFFER_BYTES = 8 << 20;
     private static final int BATCH_BYTES = 64 << 10;
 
     /** Uses the clients. */

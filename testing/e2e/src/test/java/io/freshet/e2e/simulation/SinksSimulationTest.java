@@ -112,7 +112,7 @@ class SinksSimulationTest {
         scenario.loaded = false;
         SqlGateways gateways = new SqlGateways(scenario);
         gateways.run("CREATE TABLE a.big (id bigint PRIMARY KEY, v bigint)");
-        gateways.run("INSERT INTO a.big SELECT g, g * 1000000000000 FROM generate_series(1, 60000) g");
+        gateways.run("INSERT INTO a.big SELECT g, g * 1000000000000 FROM generate_series(1, 100000) g");
         gateways.run("CREATE MATERIALIZED VIEW big AS TABLE a.big");
         scenario.addClients(this::host);
         ModelTarget model = new ModelTarget(sim.random(), true, (_, _, _) -> {});
@@ -125,7 +125,7 @@ class SinksSimulationTest {
         assertThat(statusOf(sink).waitingFor()).startsWith("its target");
         model.failures = 0;
         awaitCurrentOrHeld(sink);
-        assertThat(model.rowsStaged).isEqualTo(60_000);
+        assertThat(model.rowsStaged).isEqualTo(100_000);
     }
 
     @Test
