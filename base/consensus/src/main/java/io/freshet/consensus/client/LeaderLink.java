@@ -229,6 +229,7 @@ public final class LeaderLink<Q, R> {
                 case SessionFrame.Welcome welcome -> welcomed(this, welcome.term());
                 case SessionFrame.Heartbeat _, SessionFrame.Relax _, SessionFrame.Identify _, SessionFrame.Renew _ ->
                     heard();
+                case SessionFrame.Leaving _ -> search();
                 case SessionFrame.Reading reading -> {
                     heard();
                     listener.onReading(reading.nanos());

@@ -48,6 +48,11 @@ public final class LeaderSessions {
         List.copyOf(sessions).forEach(Session::begin);
     }
 
+    /** Has the clients look out for a successor. A slow member might take long to end their sessions. */
+    public void warnOfHandover() {
+        sessions.forEach(session -> session.link.send(new SessionFrame.Leaving()));
+    }
+
     /** The member no longer leads: ends every session. */
     public void closeAll() {
         term = NOT_LEADING;

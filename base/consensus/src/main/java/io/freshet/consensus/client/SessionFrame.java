@@ -45,4 +45,8 @@ sealed interface SessionFrame {
     static Protocol<SessionFrame, SessionFrame> carrying(Protocol<?, ?> protocol) {
         return Protocol.of(protocol.name() + "/leader", protocol.version(), SessionFrame.class, SessionFrame.class);
     }
+
+    /** The leader is about to hand over, so the client should be waiting on the other members. */
+    @Tag(9)
+    record Leaving() implements SessionFrame {}
 }

@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.client.LeaderSessions;
 import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.runtime.Env;
 import java.time.Duration;
@@ -15,10 +16,12 @@ final class Handover {
     private final Env env;
     private final RaftEngine engine;
     private final Proposals<?> proposals;
+    private final LeaderSessions sessions;
     private List<String> heirs = List.of();
     private boolean isUnderWay;
 
-    Handover(Env env, RaftEngine engine, Proposals<?> proposals) {
+    Handover(Env env, RaftEngine engine, Proposals<?> proposals, LeaderSessions sessions) {
+this.sessions = sessions;
         this.env = env;
         this.engine = engine;
         this.proposals = proposals;
@@ -34,6 +37,7 @@ final class Handover {
         isUnderWay = true;
         heirs = candidates;
         proposals.setPaused(true);
+        sessions.warnOfHandover();
         env.schedule(PATIENCE, () -> {
             heirs = List.of();
             proposals.setPaused(false);

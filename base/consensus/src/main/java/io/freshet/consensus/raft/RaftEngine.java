@@ -166,7 +166,13 @@ public final class RaftEngine {
     public void handOverTo(String heir) {
         host.send(heir, new RaftMessage.TakeOver(state.term()));
         modestUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
-        resign();
+        // Ending a leadership is long work for a slow node, and the message must leave first.
+        int term = state.term();
+        env.afterNextPoll(() -> {
+            if (isLeader() && state.term() == term) {
+                resign();
+            }
+        });
     }
 
     /** Handles a message from another member's engine. */

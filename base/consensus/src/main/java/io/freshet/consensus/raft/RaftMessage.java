@@ -45,7 +45,7 @@ public sealed interface RaftMessage {
     @Tag(7)
     record Heavy(long bytes) implements RaftMessage {}
 
-    /** The leader has stepped down in favour of the receiver, which has its whole log and should stand at once. */
+    /** The leader steps down in favour of the receiver, which has its whole log and should stand at once. */
     @Tag(8)
     record TakeOver(int term) implements RaftMessage {}
 }

@@ -66,7 +66,12 @@ public final class HealthMeter {
         long busy = env.busyNanos() - busyNanos;
         ownNanos += own;
         busyNanos += busy;
-        slowdown.add(Math.max(1, (Math.max(busy, now - dueNanos) + SLACK_NANOS) / (own + SLACK_NANOS)));
+        double sample = Math.max(1, (Math.max(busy, now - dueNanos) + SLACK_NANOS) / (own + SLACK_NANOS));
+        slowdown.add(sample);
+        // The sicker a loop is, the fewer samples it gets to take.
+        if (now - dueNanos >= 2 * PERIOD.toNanos()) {
+            slowdown.add(sample);
+        }
         if (now - lossesReadNanos >= LONG_PERIOD.toNanos()) {
             lossesReadNanos = now;
             lossPercent = losses.readPercent();

@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** A way in which a node can be sick, gravest first. */
 public enum Symptom {
-    SLOW_CPU(5, 4, Duration.ofMillis(150), "its work takes %.0f times its CPU time"),
+    SLOW_CPU(5, 4, Duration.ofMillis(90), "its work takes %.0f times its CPU time"),
     SLOW_DISK(100, 8, Duration.ofSeconds(2), "its disk takes %.0f ms to sync"),
     PACKET_LOSS(3, 4, Duration.ofSeconds(4), "it has to send %.0f%% of its packets again");
 

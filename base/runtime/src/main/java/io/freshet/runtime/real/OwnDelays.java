@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The time for which a loop is held up through no fault of its machine: by its own process's collector and, where every peer runs on
+ * The time for which a loop is held up through no fault of its machine: by its own process's collector, by its own reads from the disk and, where every peer runs on
  * the same machine, by a crowd that they all wait in. The kernel shares a crowded machine unevenly, so one of them would seem sick.
  */
 final class OwnDelays {
     private static final Path THREAD_TIMES = Path.of("/proc/thread-self/schedstat");
+    private static final Path THREAD_INPUT = Path.of("/proc/thread-self/io");
+    private static final int READ_BYTES_FIELD = 9;
     private static final Path LOAD = Path.of("/proc/loadavg");
     private static final long USUAL_WAIT_NANOS = 1_000_000;
 
@@ -24,8 +26,10 @@ final class OwnDelays {
             .toList();
 
     private final boolean arePeersHere;
+    private double readBytes;
+    private long askedNanos = System.nanoTime();
     private long waitedNanos;
-    private long crowdedNanos;
+    private long excusedNanos;
 
     OwnDelays(NodeSpec self) {
         this.arePeersHere = Tls.isLoopback(self.host());
@@ -33,14 +37,20 @@ final class OwnDelays {
 
     /** Ask on the loop. */
     long nanos() {
+        long now = System.nanoTime();
+        double read = field(THREAD_INPUT, READ_BYTES_FIELD);
+        // Nothing tells how long the device took, so all of the time is put down to it.
+        excusedNanos += read > readBytes ? now - askedNanos : 0;
+        readBytes = read;
+        askedNanos = now;
         if (arePeersHere) {
             long waited = (long) field(THREAD_TIMES, 1);
             if (waited - waitedNanos > USUAL_WAIT_NANOS && isCrowded()) {
-                crowdedNanos += waited - waitedNanos;
+                excusedNanos += waited - waitedNanos;
             }
             waitedNanos = waited;
         }
-        return crowdedNanos
+        return excusedNanos
                 + 1_000_000
                         * pauses.stream()
                                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
@@ -55,7 +65,7 @@ final class OwnDelays {
     /** It is 0 where the kernel doesn't tell. */
     private static double field(Path file, int place) {
         try {
-            return Double.parseDouble(Files.readString(file).split("[ /]", -1)[place]);
+            return Double.parseDouble(Files.readString(file).split("[ /\n]", -1)[place]);
         } catch (IOException _) {
             return 0;
         }
