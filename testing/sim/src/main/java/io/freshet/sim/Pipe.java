@@ -1,5 +1,6 @@
 package io.freshet.sim;
 
+import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.core.Check;
 import io.freshet.runtime.net.Network;
 import java.util.ArrayDeque;
@@ -84,6 +85,10 @@ final class Pipe {
         listener.onLink(to.name(), sent, resent);
         sent = 0;
         resent = 0;
+    }
+
+    boolean leadsToImpostor(SimEnv sender) {
+        return sender.process.simulation.isImpostor(to, sender.config());
     }
 
     boolean isFull() {
@@ -180,7 +185,7 @@ final class Pipe {
         }
         SimProcess process = to.process();
         SimEnv.Server<?, ?> server = process == null ? null : process.servers.get(protocol);
-        if (packet.kind() == Kind.OPEN && server != null) {
+        if (packet.kind() == Kind.OPEN && server != null && (!reverse().leadsToImpostor(server.env()) || MembershipRelay.isOnlyNews(protocol))) {
             SimLink.accept(server, reverse());
         } else if (receiver == null || !receiver.isOpen()) {
             reverse().close();

@@ -94,6 +94,12 @@ final class SimLink<O, I> implements Link<O> {
         out.takeTraffic(listener);
     }
 
+    void breakIfPeerHasMoved() {
+        if (out.leadsToImpostor(env)) {
+            env.execute(this::closedByPeer);
+        }
+    }
+
     boolean isReading() {
         return reading;
     }

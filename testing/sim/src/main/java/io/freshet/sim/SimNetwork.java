@@ -77,7 +77,7 @@ public final class SimNetwork {
     }
 
     <Q, R> Link<Q> connect(SimEnv env, String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
-        Pipe out = Pipe.pair(this, env.process.node, simulation.node(node), protocol.id());
+        Pipe out = Pipe.pair(this, env.process.node, simulation.locate(node, env.config()), protocol.id());
         SimLink<Q, R> link = new SimLink<>(env, out, protocol.requests(), protocol.replies());
         link.listen(listener);
         out.open();

@@ -195,6 +195,10 @@ public final class SimNode {
         return process;
     }
 
+    boolean isElsewhereIn(ClusterConfig known) {
+        return known.find(name).filter(node -> !node.address().equals(spec().address())).isPresent();
+    }
+
     int lossPercent() {
         return lossPercent;
     }

@@ -41,6 +41,7 @@ final class SimProcess {
         this.config = new CurrentConfig(node.file());
         this.nanoOrigin = random.nextLong(1L << 50);
         this.pool = new SimPool(this);
+        var _ = config.listen(this::breakLinksToMovedNodes);
     }
 
     long draw(long bound) {
@@ -55,6 +56,10 @@ final class SimProcess {
 
     void forget(SimEnv loop) {
         loops.remove(loop);
+    }
+
+    void breakLinksToMovedNodes() {
+        loops.forEach(loop -> loop.links.forEach(SimLink::breakIfPeerHasMoved));
     }
 
     int links() {

@@ -1,5 +1,6 @@
 package io.freshet.sim;
 
+import java.util.Objects;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
@@ -36,6 +37,7 @@ public final class Simulation {
     private final SimNetwork network;
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
     private final List<Runnable> invariants = new ArrayList<>();
+    private final List<SimNode> replaced = new ArrayList<>();
     private ClusterConfig config;
     private BiConsumer<String, Runnable> turns = (_, turn) -> turn.run();
 
@@ -71,6 +73,30 @@ public final class Simulation {
     /** A node's machine, with its faults. A name that is not in the cluster file is a tool's. */
     public SimNode node(String name) {
         return nodes.computeIfAbsent(name, _ -> new SimNode(this, name, random.split()));
+    }
+
+    /** Gives the name to a new machine with an empty disk. The old one can go on running, and is reached by whoever knows no better. */
+    public SimNode replaceMachine(String name, ClusterConfig file) {
+        SimNode old = node(name);
+        old.keepFile(old.file());
+        replaced.add(old);
+        nodes.remove(name);
+        node(name).keepFile(file);
+        nodes.values().stream().map(SimNode::process).filter(Objects::nonNull).forEach(SimProcess::breakLinksToMovedNodes);
+        return node(name);
+    }
+
+    /** The machine at the address that this cluster file has for a name. */
+    SimNode locate(String name, ClusterConfig known) {
+        return replaced.stream()
+                .filter(old -> old.name().equals(name) && !old.isElsewhereIn(known) && node(name).isElsewhereIn(known))
+                .findFirst()
+                .orElseGet(() -> node(name));
+    }
+
+    /** Whether a process with this cluster file would refuse the machine, for not being where its node is. */
+    boolean isImpostor(SimNode machine, ClusterConfig known) {
+        return !replaced.isEmpty() && machine.isElsewhereIn(known);
     }
 
     /** Starts a node that runs nothing yet, and returns its loop. */

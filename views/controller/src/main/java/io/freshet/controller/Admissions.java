@@ -48,6 +48,11 @@ final class Admissions {
         proceed();
     }
 
+    /** Makes a change of the leader's own, unless another comes first. */
+    void changeNow(Membership.Change change) {
+        change(new ControllerCalls.ChangeMembership(change, env.config().epoch()), _ -> {});
+    }
+
     /** Logs the map, unless another change is under way, which may have made it out of date. */
     void remap(ShardMap map) {
         if (!logging && !map.equals(env.config().shardMap())) {

@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.controller.healing.Offers;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
@@ -32,6 +33,7 @@ public final class ControllerNode implements Node {
     private final ControllerState state;
     private final FollowedProbes followed;
     private final VoterClocks clocks;
+    private final Offers offers;
     private final ReplicatedGroup<Effect> group;
     private final Set<Long> rehearsed = new HashSet<>();
     private @Nullable Leadership leadership;
@@ -42,6 +44,7 @@ public final class ControllerNode implements Node {
         this.state = new ControllerState(env.config().foundingSources(), env.current()::adopt);
         this.clocks = new VoterClocks(env);
 
+        this.offers = new Offers(env);
         this.group = ReplicatedGroup.start(env, new Machine());
         LeadershipRehearsal.start(env, state);
         group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
@@ -118,7 +121,7 @@ public final class ControllerNode implements Node {
         public void onLeadershipGained(long term) {
             // So that a moment with a later tick than any logged one was taken by this leader.
             clocks.ticks().passed(state.moments().latestTickMicros());
-            leadership = new Leadership(env, group, state, clocks, ControllerNode.this::tickMicros, followed);
+            leadership = new Leadership(env, group, state, clocks, ControllerNode.this::tickMicros, offers, followed);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.freshet.controller;
 
+import io.freshet.controller.healing.LostNodes;
+import io.freshet.controller.healing.Offers;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.controller.ControllerState.Command;
@@ -86,6 +88,7 @@ final class Leadership {
     private final HistoryWatch histories;
     private final CatalogDesk desk;
     private final Admissions admissions;
+    private final LostNodes lostNodes;
     private final Switchovers switchovers;
     private final ShardMoves moves;
     private final SinkDesk sinks;
@@ -101,6 +104,7 @@ final class Leadership {
             ControllerState state,
             VoterClocks clocks,
             LongSupplier tick,
+            Offers offers,
             ControllerNode.FollowedProbes followed) {
         this.env = env;
         this.group = group;
@@ -136,6 +140,7 @@ final class Leadership {
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
 
+        lostNodes = new LostNodes(env, offers, admissions::changeNow);
         moves = new ShardMoves(env, stores);
         switchovers = new Switchovers(env, state, desk);
         sinks = new SinkDesk(
@@ -259,6 +264,7 @@ final class Leadership {
         stores.close();
         histories.close();
         switchovers.close();
+        lostNodes.close();
         probes.values().forEach(SourceProbe::close);
     }
 

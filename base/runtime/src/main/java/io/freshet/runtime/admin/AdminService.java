@@ -71,6 +71,7 @@ public final class AdminService {
         this.controls = controls;
         this.startId = env.random().nextLong();
         env.execute(() -> Calls.serve(env.network(), AdminMessages.PROTOCOL, this::handle));
+        env.execute(() -> Attendance.serve(env, reply -> examine((status, _) -> reply.accept(status))));
         env.execute(() -> Heartbeat.start(env, this::examine));
     }
 

@@ -79,6 +79,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Duration> MOMENTS_INTERVAL = time("moments.interval_ms", "ms", 40, 1);
     public static final ClusterSetting<Long> MOMENTS_STEP_PERCENT = count("moments.step_percent", 85, 20, 100);
     public static final ClusterSetting<Duration> PLACEMENT_PATIENCE = time("placement.patience_ms", "ms", 10_000, 0);
+    public static final ClusterSetting<Duration> REPLACE_AFTER = time("replace_after_seconds", "s", 900, 0);
     public static final ClusterSetting<Long> PLACEMENT_RANGE_ROWS = count("placement.range_rows", 2_000_000, 1, ANY);
     public static final ClusterSetting<Long> PLACEMENT_SLICES = count("placement.slices", 0, 0, 256);
     public static final ClusterSetting<Long> PLACEMENT_MIN_RANGES =

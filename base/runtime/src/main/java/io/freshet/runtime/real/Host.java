@@ -93,9 +93,10 @@ final class Host implements AdminService.Controls {
     /** A stopped process can't wake itself, so a child does. With 0 seconds, somebody else must send SIGCONT. */
     @Override
     public void pause(int seconds, boolean thenDie) {
-        String script = "kill -s STOP $PPID; [ $0 = 0 ] || { sleep $0; kill -s $1 $PPID; }";
+        // If this process ends meanwhile, so does the read, and whoever has its pid by then gets no signal.
+        String script = "kill -s STOP $PPID; [ $0 = 0 ] || { read -rt $0; (($? > 128)) && kill -s $1 $PPID; }";
         try {
-            new ProcessBuilder("sh", "-c", script, Integer.toString(seconds), thenDie ? "KILL" : "CONT")
+            new ProcessBuilder("bash", "-c", script, Integer.toString(seconds), thenDie ? "KILL" : "CONT")
                     .start()
                     .onExit()
                     .join();

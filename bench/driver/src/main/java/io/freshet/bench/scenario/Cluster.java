@@ -47,6 +47,9 @@ public interface Cluster {
     /** The nodes fall silent, as on a machine that has lost power. Returns when they have restarted and caught up. */
     void lose(List<String> nodes, int secondsSilent) throws IOException;
 
+    /** How long a voter or a replica may be silent before the cluster replaces it. */
+    Duration replaceAfter();
+
     /** Returns once the worker has stopped with a finished delta in hand. It wakes that many seconds after stopping. */
     void freeze(String worker, int seconds) throws IOException;
 

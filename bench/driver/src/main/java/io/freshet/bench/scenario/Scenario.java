@@ -54,6 +54,8 @@ public enum Scenario {
     MERGE,
     /** Needs a cluster on several machines. */
     MACHINE_LOSS,
+    /** A machine stays away until its voters and replicas have been replaced, and then comes back. Needs four machines. */
+    MACHINE_GONE,
     ROLLING_RESTART,
     /** Nodes of every kind join, and others drain. */
     RESIZE,
@@ -79,9 +81,13 @@ public enum Scenario {
                 || this == PARTITION
                 || this == THREE_FAILURES
                 || this == HOT_ROW
-                || this == MACHINE_LOSS
+                || needsMachines()
                 || this == RESIZE;
     }
+
+    public boolean needsMachines() {
+return this == MACHINE_LOSS || this == MACHINE_GONE;
+}
 
     public boolean injectsFaults() {
         return !changesTheCatalog()
@@ -117,7 +123,7 @@ public enum Scenario {
             EnumSet.allOf(Source.class).forEach(source -> dedicated.put(source, mixed));
             dedicated.put(Source.CARRIERS, List.of(cutOff));
         }
-        return new Gateways(List.copyOf(others.values()), dedicated, this == MACHINE_LOSS ? Gateways.SILENCE : null);
+        return new Gateways(List.copyOf(others.values()), dedicated, needsMachines() ? Gateways.SILENCE : null);
     }
 
     /** How long a run lasts if the user doesn't say. A run never ends before its script does. */
@@ -150,6 +156,7 @@ public enum Scenario {
             case SICK_MACHINES -> SickScripts.eachInTurn(stage);
             case KILL_ALL -> Scripts.killAll(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
+            case MACHINE_GONE -> Scripts.machineGone(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
             case RESIZE -> Scripts.resize(stage);
             case RECONNECT -> Scripts.reconnect(stage);

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 final class Scripts {
     private static final int CALM_BEFORE = 5;
     private static final int CALM_AFTER = 15;
+    private static final int TIME_TO_REPLACE = 45;
     private static final Duration LONG_LAG = Duration.ofSeconds(30);
     /** A view over all three sources, so its workers are among the busiest. */
     private static final String BUSY_VIEW = "late_by_carrier_and_region";
@@ -175,6 +176,17 @@ final class Scripts {
         loseMachine(stage, holder(stage));
     }
 
+    static void machineGone(Stage stage) throws IOException {
+        stage.waitSeconds(CALM_BEFORE);
+        Cluster.Member primary = find(stage, "source", node -> node.leader() && SHIPMENTS.equals(node.source()));
+        loseMachine(stage, primary, Math.toIntExact(stage.cluster().replaceAfter().toSeconds()) + TIME_TO_REPLACE);
+        List<String> stayed = stage.nodes(node -> node.machine().equals(primary.machine()) && !List.of("worker", "gateway").contains(node.role()));
+        if (!stayed.isEmpty()) {
+            throw new BenchException(String.join(", ", stayed) + " were not replaced: the controller's log says why");
+        }
+        stage.timeline().remark("its voters and replicas are at work on other machines");
+    }
+
     static void rollingRestart(Stage stage) throws IOException {
         stage.waitSeconds(CALM_BEFORE);
         stage.cluster().restartAll(stage::note, node -> expectFailure(stage, node));
@@ -212,10 +224,14 @@ final class Scripts {
     }
 
     private static void loseMachine(Stage stage, Cluster.Member one) throws IOException {
+loseMachine(stage, one, 15);
+}
+
+    private static void loseMachine(Stage stage, Cluster.Member one, int seconds) throws IOException {
         List<String> nodes = stage.nodes(node -> node.machine().equals(one.machine()));
         nodes.forEach(node -> expectFailure(stage, node));
         stage.note(one.machine() + " is lost, with " + String.join(", ", nodes));
-        stage.cluster().lose(nodes, 15);
+        stage.cluster().lose(nodes, seconds);
         stage.note(one.machine() + " is back");
         stage.waitSeconds(CALM_AFTER);
     }

@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.runtime.config.ClusterSetting;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.measure.Cost;
@@ -138,6 +139,11 @@ public final class BenchCluster implements Cluster, AutoCloseable {
         admin.client().pause(nodes, secondsSilent, true);
         awaitReturn(nodes, earlier);
     }
+
+    @Override
+    public Duration replaceAfter() {
+return cluster.config().get(ClusterSetting.REPLACE_AFTER);
+}
 
     @Override
     public void freeze(String worker, int seconds) throws IOException {

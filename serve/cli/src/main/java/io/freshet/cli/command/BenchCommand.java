@@ -173,7 +173,7 @@ final class BenchCommand extends LumenCommand {
                 onlyCopy == null || (on != null && onlyCopy >= 1 && onlyCopy <= copies),
                 "--copy needs --on, and a number up to --copies");
         require(
-                scenario != Scenario.MACHINE_LOSS || on != null,
+                !scenario.needsMachines() || on != null,
                 scenario + " needs a cluster on several machines, with --on");
         require(workload == Workload.LUMEN || !scenario.needsLumen(), scenario + " needs the lumen workload");
         require(

@@ -1,5 +1,7 @@
 package io.freshet.cli.command;
 
+import io.freshet.cli.machines.GatewayReach;
+import picocli.CommandLine.Option;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Steering;
 import io.freshet.runtime.config.ClusterConfig;
@@ -21,6 +23,9 @@ final class DrainCommand extends ClusterCommand {
     @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes that are to leave.")
     private List<String> names;
 
+    @Option(names = "--stopped", description = GatewayReach.OPTION)
+    private boolean stopped;
+
     @Override
     void run() throws IOException {
         LocalCluster cluster = clusterOfThisRelease();
@@ -36,7 +41,7 @@ final class DrainCommand extends ClusterCommand {
                     .flatMap(node -> node.role() == Role.STORE ? config.groupOf(node).stream() : Stream.of(node.name()))
                     .distinct()
                     .toList();
-            steering.drain(leaving);
+            steering.drain(leaving, stopped);
         }
         out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());
     }

@@ -1,5 +1,6 @@
 package io.freshet.cli.command;
 
+import io.freshet.cli.machines.GatewayReach;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
@@ -40,6 +41,9 @@ final class ReplaceCommand extends ClusterCommand {
     @Option(names = "--port", description = "The port of the new node. By default, the old one's if that is free.")
     private @Nullable Integer port;
 
+    @Option(names = "--stopped", description = GatewayReach.OPTION)
+    private boolean stopped;
+
     @Override
     void run() throws IOException {
         LocalCluster cluster = clusterOfThisRelease();
@@ -53,6 +57,9 @@ final class ReplaceCommand extends ClusterCommand {
                     !isHere || cluster.processes().find(name).isEmpty(),
                     name + " doesn't answer, but still has a process: end that first");
             moves = !heirOf(lost, config).address().equals(lost.address());
+            if (moves && !stopped) {
+GatewayReach.require(List.of(name), cluster, admin);
+}
             if (lost.role().isVoter() && !isKnownToBeGone(cluster)) {
                 requireOthersCaughtUp(lost, admin);
             }

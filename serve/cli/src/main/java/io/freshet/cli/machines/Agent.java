@@ -1,5 +1,6 @@
 package io.freshet.cli.machines;
 
+import io.freshet.controller.healing.Offers;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -38,7 +39,7 @@ public final class Agent implements AutoCloseable {
     private final Admin admin;
     private final FileLock sole;
     private final Map<String, Ward> wards = new LinkedHashMap<>();
-    private ClusterConfig config;
+    private volatile ClusterConfig config;
     private boolean closed;
 
     /** A node of this machine. */
@@ -83,6 +84,7 @@ public final class Agent implements AutoCloseable {
     public void run() throws IOException {
         say("Supervising the nodes of " + machine);
         follow(admin.config());
+        admin.env().execute(() -> Offers.keepMaking(admin.env(), () -> MachineOffer.of(machine, config, folder)));
         while (tick()) {
             LockSupport.parkNanos(TICK.toNanos());
         }
@@ -131,6 +133,10 @@ public final class Agent implements AutoCloseable {
     }
 
     private synchronized void follow(ClusterConfig latest) throws IOException {
+        // Nodes that were replaced while the machine was away leave as any others do.
+        config.nodes().stream()
+                .filter(node -> node.machine().equals(machine))
+                .forEach(node -> wards.computeIfAbsent(node.name(), _ -> new Ward(node)));
         config = folder.saveMembership(latest.membership());
         Map<String, NodeSpec> own = new LinkedHashMap<>();
         config.nodes().stream()

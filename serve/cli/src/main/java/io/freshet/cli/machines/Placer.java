@@ -32,7 +32,7 @@ public final class Placer {
     private static final String NOWHERE = "";
 
     /** The ports before this are left to gateways' clients. */
-    private static final int FIRST_NODE_PORT = 10;
+    static final int FIRST_NODE_PORT = 10;
 
     private final Blueprint layout;
     private final Map<String, Seat> seats = new LinkedHashMap<>();

@@ -99,8 +99,16 @@ public final class Steering implements AutoCloseable {
 
     /** Returns when these nodes, and any that were draining already, have left, and no view is moving. */
     public void drain(List<String> names) throws IOException {
+        drain(names, false);
+    }
+
+    /** The same, perhaps with the operator's word that the gateways among them have stopped. */
+    public void drain(List<String> names, boolean areStopped) throws IOException {
         if (!names.isEmpty()) {
             awaitStandIns(names);
+if (!areStopped) {
+GatewayReach.require(names, cluster, admin);
+}
             progress.accept("Draining: " + describe(names));
             commit(Membership.Change.draining(names));
         }

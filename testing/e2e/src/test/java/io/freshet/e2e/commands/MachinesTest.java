@@ -1,5 +1,6 @@
 package io.freshet.e2e.commands;
 
+import io.freshet.cli.status.Readiness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.Layout;
@@ -92,6 +93,39 @@ class MachinesTest {
         assertServes();
     }
 
+    @Test
+    void aMachineThatStaysAwayIsReplacedByASpare() throws IOException, SQLException {
+        found(4, 10);
+        Path file = folder(1).resolve(ClusterConfig.FILE_NAME);
+        // Zones are dealt in turn, so the seventh is in that of the fourth.
+        Files.writeString(file, Files.readString(file).replace("[2-4]", "[2-7]"));
+        List<String> voters = config(1).nodes().stream()
+                .filter(node -> node.host().equals("127.0.0.4") && node.role().isVoter())
+                .map(NodeSpec::name)
+                .toList();
+        stopAgent(4);
+        startAgent(7);
+        try (Admin admin = new Admin(config(1))) {
+            admin.followMembership();
+            TestCluster.await(
+                    "the voters have moved and caught up",
+                    () -> voters.stream().allMatch(voter -> admin.config().node(voter).host().equals("127.0.0.7"))
+                            && Readiness.whyNotReady(voters, admin.statuses()).isEmpty());
+        }
+
+        startAgent(4);
+        TestCluster.await(
+                "the old folders are set aside",
+                () -> voters.stream().noneMatch(voter -> Files.exists(folder(4).resolve(voter))));
+        LocalCluster.open(folder(7)).awaitServing();
+        assertServes();
+    }
+
+    private void stopAgent(int machine) {
+        agents.get(machine).destroy();
+        agents.get(machine).onExit().join();
+    }
+
     private void theStoresBeginAgainThoughNoneCanStart(Path backup) throws IOException, SQLException {
         ruin(config(1).active(Role.STORE));
         freshet("restore", "--from", backup).succeeded();
@@ -176,6 +210,10 @@ class MachinesTest {
 
     /** The cluster is on machines 2 to 4, and any further one only has an agent. */
     private void found(int lastMachine) throws IOException, SQLException {
+found(lastMachine, 900);
+}
+
+    private void found(int lastMachine, int replaceAfterSeconds) throws IOException, SQLException {
         int port = TestCluster.onFreePorts(new Layout(List.of("s"), 3, 9, 2, Layout.DEFAULT_PORT))
                 .port();
         freshet(
@@ -196,6 +234,8 @@ class MachinesTest {
                         port,
                         "--set",
                         "store.move_overlap_ms=500",
+"--set",
+"replace_after_seconds=" + replaceAfterSeconds,
                         "--set",
                         "java_options=-Xmx300m -XX:TieredStopAtLevel=1")
                 .succeeded();

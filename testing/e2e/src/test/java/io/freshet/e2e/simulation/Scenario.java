@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.runtime.admin.Attendance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.ControllerNode;
@@ -151,6 +152,12 @@ final class Scenario {
         envs.put(env.self().name(), env);
         MembershipRelay.join(env);
         WallClock.serve(env);
+        Node node = startRole(env);
+        Attendance.serve(env, reply -> reply.accept(node.status()));
+        return node;
+    }
+
+    private Node startRole(Env env) {
         return switch (env.self().role()) {
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
