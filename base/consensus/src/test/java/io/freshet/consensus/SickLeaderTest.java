@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Run more seeds with {@code -Dseeds=1000}. */
 class SickLeaderTest {
     private static LongStream seeds(long usual) {
-        return LongStream.range(0, Long.getLong("seeds", usual)).parallel();
+        long first = Long.getLong("firstSeed", 0);
+return LongStream.range(first, first + Long.getLong("seeds", usual)).parallel();
     }
 
     @ParameterizedTest

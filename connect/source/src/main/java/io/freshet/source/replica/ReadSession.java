@@ -96,9 +96,9 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         work();
     }
 
-    /** Shows a reader that is waiting that this replica is alive. */
+    /** Shows a reader that is waiting that this replica is alive, and any that it may be sick. */
     void beat() {
-        if ((watched != NOT_WATCHING || !reads.isEmpty()) && link.isWritable()) {
+        if ((watched != NOT_WATCHING || !reads.isEmpty() || replica.health().isSuspect()) && link.isWritable()) {
             reportProgress();
         }
     }

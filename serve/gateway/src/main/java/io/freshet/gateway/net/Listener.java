@@ -43,6 +43,7 @@ public final class Listener {
     public record Server(NettyEnv loop, Consumer<Channel> setUp) {}
 
     private final List<Server> servers;
+    private final List<Arrivals> arrivals;
     private final AtomicInteger connections;
     private final long mostConnections;
     private final ChannelFuture bound;
@@ -55,6 +56,7 @@ public final class Listener {
     /** Starts to listen. If the port can't be had, the node stops. */
     public Listener(NettyEnv env, int port, List<Server> servers, AtomicInteger connections) {
         this.servers = List.copyOf(servers);
+this.arrivals = servers.stream().map(server -> new Arrivals(server.loop)).toList();
         this.connections = connections;
         this.mostConnections = ConnectionLimit.of(env.config()).accepted();
         this.env = env;
@@ -106,6 +108,16 @@ public final class Listener {
         }
     }
 
+    /** Only a client that has its loop can be closed. */
+    private void enlist(Channel client) {
+        clients.add(client);
+        if (!client.isOpen()) {
+            clients.remove(client);
+        } else if (draining) {
+            dismissSoon(client);
+        }
+    }
+
     private void dismissSoon(Channel client) {
         // Few go at first, since the gateway that they go to may have just started, with cold code.
         double lateness = Math.sqrt(env.random().nextDouble());
@@ -131,13 +143,13 @@ public final class Listener {
                 client.unsafe().closeForcibly();
                 return;
             }
-            clients.add(client);
             connections.incrementAndGet();
             var _ = client.closeFuture().addListener(_ -> {
                 connections.decrementAndGet();
                 clients.remove(client);
             });
             Server server = servers.get(next);
+Arrivals queue = arrivals.get(next);
             next = (next + 1) % servers.size();
             client.config().setOption(ChannelOption.TCP_NODELAY, true);
             client.config().setOption(ChannelOption.SO_KEEPALIVE, true);
@@ -150,7 +162,10 @@ public final class Listener {
                     channel.pipeline().addLast(new CloseOnFailure());
                 }
             });
-            var _ = server.loop.eventLoop().register(client);
+            queue.add(() -> {
+var _ = server.loop.eventLoop().register(client);
+env.execute(() -> enlist(client));
+});
         }
     }
 

@@ -68,6 +68,7 @@ final class Agents {
         ClusterConfig before = sim.config();
         if (now.epoch() > before.epoch()) {
             sim.setConfig(now);
+            sim.node("auditor").instance(Env.class).current().adopt(now.membership());
             for (NodeSpec node : now.nodes()) {
                 if (!node.address().equals(before.node(node.name()).address())) {
                     SimNode heir = sim.replaceMachine(node.name(), now);

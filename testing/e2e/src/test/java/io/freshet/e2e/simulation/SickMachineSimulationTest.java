@@ -1,5 +1,13 @@
 package io.freshet.e2e.simulation;
 
+import java.util.concurrent.TimeUnit;
+import io.freshet.runtime.Stage;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleConfig;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.MockClock;
+import io.micrometer.core.instrument.MeterRegistry;
 import static io.freshet.e2e.simulation.MembershipSimulationTest.seeds;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -65,15 +73,14 @@ class SickMachineSimulationTest {
             scenario.sim.runFor(ofSeconds(3));
             long bySick = sentBytes(scenario, "a-r2", "b-r2");
             long byOthers = sentBytes(scenario, "a-r1", "b-r1");
-            long worst = worstLagMillis(scenario);
-            assertThat(sentBytes(scenario, "a-r2", "b-r2") - bySick)
-                    .isLessThan((sentBytes(scenario, "a-r1", "b-r1") - byOthers) / 10);
-            // A reader of the slow replica waits up to 90 ms. Some seeds have such a lag with no fault at all.
-            if (worst >= 80) {
-                Scenario healthy = settled(seed);
-                healthy.sim.runFor(ofSeconds(3));
-                assertThat(worst).isLessThanOrEqualTo(worstLagMillis(healthy));
-            }
+            MeterRegistry meters = new SimpleMeterRegistry(SimpleConfig.DEFAULT, new MockClock());
+            scenario.sim.config().names(Role.WORKER).forEach(worker -> ((CompositeMeterRegistry) scenario.envOf(worker).metrics()).add(meters));
+            scenario.checkFreshnessThroughout();
+            scenario.sim.runFor(ofSeconds(7));
+            Timer gate = meters.get(Stage.METER).tag("stage", "gate").timer();
+            assertThat(sentBytes(scenario, "a-r2", "b-r2") - bySick).isLessThan((sentBytes(scenario, "a-r1", "b-r1") - byOthers) / 10);
+            assertThat(gate.count()).isGreaterThan(100);
+            assertThat(gate.max(TimeUnit.MILLISECONDS)).as("any step's wait for a replica; the slow one takes up to 90 ms").isLessThan(30);
             scenario.check();
         });
     }
@@ -123,14 +130,5 @@ class SickMachineSimulationTest {
         return Stream.of(nodes)
                 .mapToLong(node -> scenario.sim.node(node).usage().counts().sentBytes())
                 .sum();
-    }
-
-    private static long worstLagMillis(Scenario scenario) {
-        long worst = 0;
-        for (int read = 0; read < 50; read++) {
-            worst = Math.max(worst, scenario.worstLagMillis());
-            scenario.sim.runFor(ofMillis(137));
-        }
-        return worst;
     }
 }
