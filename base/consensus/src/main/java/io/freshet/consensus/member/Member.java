@@ -345,7 +345,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             if (message instanceof RaftMessage.Accepted && applier.backlogBytes() > MOST_UNAPPLIED_BYTES) {
                 // The leader sends no more until it has this answer.
                 applier.whenIdle(() -> send(member, message));
-            } else if (rejoin.allows(message)) {
+            } else if (rejoin.allows(message) && sickLeave.allows(message)) {
                 peers.send(member, new PeerMessage.Raft(message));
             }
         }

@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.health.Diagnosis;
 import io.freshet.runtime.health.Health;
@@ -27,11 +28,13 @@ final class SickLeave {
     private final Diagnosis diagnosis = new Diagnosis();
     private final Probation probation = new Probation();
     private final Map<String, Answer> answers = new TreeMap<>();
+    private long standsFromNanos;
 
     SickLeave(Env env, Peers peers, HealthMeter meter) {
         this.env = env;
         this.peers = peers;
         this.meter = meter;
+this.standsFromNanos = env.nanoTime();
     }
 
     /** The other follower gets the answer too, which shows whether packets are lost where the leader has no part. */
@@ -42,6 +45,11 @@ final class SickLeave {
 
     void onCondition(String member, PeerMessage.Condition condition) {
         answers.put(member, new Answer(condition, env.nanoTime()));
+    }
+
+    /** A sick leader may lose its followers before it has handed over, and must then give them the first try at the election. */
+    boolean allows(RaftMessage message) {
+        return !(message instanceof RaftMessage.Canvass canvass && canvass.trial()) || env.nanoTime() - standsFromNanos >= 0;
     }
 
     /** Called at each beat of a leader. */
@@ -57,6 +65,9 @@ final class SickLeave {
         List<Health> others = answers.values().stream()
                 .map(answer -> answer.condition.health())
                 .toList();
+        if (others.stream().anyMatch(own::isSickBeside)) {
+standsFromNanos = now + FRESH_NANOS;
+}
         List<String> heirs = answers.entrySet().stream()
                 .filter(answer -> mayRelieve(answer.getValue().condition, own))
                 .map(Map.Entry::getKey)
