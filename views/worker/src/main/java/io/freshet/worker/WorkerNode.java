@@ -1,5 +1,7 @@
 package io.freshet.worker;
 
+import io.freshet.runtime.admin.MembershipRelay;
+import java.time.Duration;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.WorkerId;
@@ -23,6 +25,8 @@ import java.util.Queue;
 
 /** A worker: it starts and stops key ranges as the controller orders, and keeps them going while it hears nothing. */
 public final class WorkerNode implements Node {
+    private static final Duration MEMBERSHIP_PATIENCE = Duration.ofMillis(700);
+
     private final Env env;
     private final WorkerId id;
     private final SourceChanges logs;
@@ -90,6 +94,17 @@ public final class WorkerNode implements Node {
         env.offload(() -> new Profiling.Reply(task == null ? List.of() : task.profile(request.view())), reply);
     }
 
+    /** The tree is slow to mend while machines are down, and the news may be where this worker's replicas have gone. */
+    private void fetchMembership() {
+        if (!pending.isEmpty()) {
+            String leader = controller.leader();
+            if (leader != null) {
+                MembershipRelay.fetchFrom(env, leader);
+            }
+            env.schedule(MEMBERSHIP_PATIENCE, this::fetchMembership);
+        }
+    }
+
     private void obeyPending() {
         while (!pending.isEmpty() && pending.element().epoch() <= env.config().epoch()) {
             obey(pending.remove());
@@ -138,6 +153,9 @@ public final class WorkerNode implements Node {
             enlisted = true;
             pending.add(orders);
             obeyPending();
+            if (pending.size() == 1) {
+                env.schedule(MEMBERSHIP_PATIENCE, WorkerNode.this::fetchMembership);
+            }
         }
     }
 }

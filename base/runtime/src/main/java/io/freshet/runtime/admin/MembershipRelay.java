@@ -45,6 +45,7 @@ public final class MembershipRelay {
     private final Map<Link<News>, Long> listenersVersions = new LinkedHashMap<>();
     private final Map<String, Link<Ping>> fellowVoters = new HashMap<>();
     private @Nullable Link<Ping> informant;
+    private String failedLast = "";
     private int quietTicks;
     private int failures;
 
@@ -99,6 +100,13 @@ public final class MembershipRelay {
         }
     }
 
+    /** Asks one node once, which is known to have a later membership than the tree has brought. */
+    public static void fetchFrom(Env env, String node) {
+        Link<Ping> link = env.network().connect(node, PROTOCOL, news -> news.tell(env));
+        link.send(new Ping(env.config().membership().version()));
+        env.schedule(TICK.multipliedBy(SILENT_TICKS), link::close);
+    }
+
     private Link.Listener<Ping> accept(Link<News> link) {
         return new Link.Listener<>() {
             @Override
@@ -140,11 +148,15 @@ public final class MembershipRelay {
         // A new link may take a while on a machine where many nodes are starting, so patience grows.
         if (informant != null && (!informant.isOpen() || ++quietTicks > SILENT_TICKS + Math.min(failures, 10))) {
             informant.close();
+            failedLast = informant.peer();
             informant = null;
             failures++;
         }
         if (informant == null) {
-            List<String> candidates = candidates();
+            List<String> candidates = candidates().stream().filter(name -> !name.equals(failedLast)).toList();
+            if (candidates.isEmpty()) {
+                candidates = env.config().names(Role.CONTROLLER);
+            }
             if (candidates.isEmpty()) {
                 return;
             }
