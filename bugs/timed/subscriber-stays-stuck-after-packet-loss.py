@@ -47,7 +47,13 @@ db.execute("CREATE TABLE s.t (id int PRIMARY KEY, n int)")
 db.execute("INSERT INTO s.t VALUES (1, 0)")
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM s.t")
 db.execute("SELECT * FROM v")
-ready, listener, senders, clients, worst = selectors.DefaultSelector(), socket.create_server(("127.0.0.1", 0)), [], [], {}
+ready, listener, senders, clients, worst = (
+    selectors.DefaultSelector(),
+    socket.create_server(("127.0.0.1", 0)),
+    [],
+    [],
+    {},
+)
 for percent in [5, 50, 90] * 30:
     clients.append(cluster.connect())
     clients[-1].pgconn.send_query(b"COPY (SUBSCRIBE v) TO STDOUT")

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SickLeaderTest {
     private static LongStream seeds(long usual) {
         long first = Long.getLong("firstSeed", 0);
-return LongStream.range(first, first + Long.getLong("seeds", usual)).parallel();
+        return LongStream.range(first, first + Long.getLong("seeds", usual)).parallel();
     }
 
     @ParameterizedTest

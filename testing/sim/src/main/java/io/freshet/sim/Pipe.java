@@ -1,7 +1,7 @@
 package io.freshet.sim;
 
-import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.core.Check;
+import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.net.Network;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -185,7 +185,9 @@ final class Pipe {
         }
         SimProcess process = to.process();
         SimEnv.Server<?, ?> server = process == null ? null : process.servers.get(protocol);
-        if (packet.kind() == Kind.OPEN && server != null && (!reverse().leadsToImpostor(server.env()) || MembershipRelay.isOnlyNews(protocol))) {
+        if (packet.kind() == Kind.OPEN
+                && server != null
+                && (!reverse().leadsToImpostor(server.env()) || MembershipRelay.isOnlyNews(protocol))) {
             SimLink.accept(server, reverse());
         } else if (receiver == null || !receiver.isOpen()) {
             reverse().close();

@@ -196,7 +196,9 @@ public final class SimNode {
     }
 
     boolean isElsewhereIn(ClusterConfig known) {
-        return known.find(name).filter(node -> !node.address().equals(spec().address())).isPresent();
+        return known.find(name)
+                .filter(node -> !node.address().equals(spec().address()))
+                .isPresent();
     }
 
     int lossPercent() {

@@ -1,6 +1,5 @@
 package io.freshet.sim;
 
-import java.util.Objects;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -82,14 +82,19 @@ public final class Simulation {
         replaced.add(old);
         nodes.remove(name);
         node(name).keepFile(file);
-        nodes.values().stream().map(SimNode::process).filter(Objects::nonNull).forEach(SimProcess::breakLinksToMovedNodes);
+        nodes.values().stream()
+                .map(SimNode::process)
+                .filter(Objects::nonNull)
+                .forEach(SimProcess::breakLinksToMovedNodes);
         return node(name);
     }
 
     /** The machine at the address that this cluster file has for a name. */
     SimNode locate(String name, ClusterConfig known) {
         return replaced.stream()
-                .filter(old -> old.name().equals(name) && !old.isElsewhereIn(known) && node(name).isElsewhereIn(known))
+                .filter(old -> old.name().equals(name)
+                        && !old.isElsewhereIn(known)
+                        && node(name).isElsewhereIn(known))
                 .findFirst()
                 .orElseGet(() -> node(name));
     }

@@ -1,11 +1,11 @@
 package io.freshet.controller;
 
-import io.freshet.controller.healing.LostNodes;
-import io.freshet.controller.healing.Offers;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.ControllerState.Effect;
+import io.freshet.controller.healing.LostNodes;
+import io.freshet.controller.healing.Offers;
 import io.freshet.controller.moments.MomentClock;
 import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.moments.ScheduleFeeds;

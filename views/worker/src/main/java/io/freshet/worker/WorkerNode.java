@@ -1,7 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.runtime.admin.MembershipRelay;
-import java.time.Duration;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.WorkerId;
@@ -11,12 +9,14 @@ import io.freshet.controller.protocol.Work;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.health.HealthMeter;
 import io.freshet.runtime.net.Calls;
 import io.freshet.source.SourceChanges;
 import io.freshet.worker.checkpoint.Checkpoints;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;

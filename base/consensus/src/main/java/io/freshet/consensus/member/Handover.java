@@ -21,7 +21,7 @@ final class Handover {
     private boolean isUnderWay;
 
     Handover(Env env, RaftEngine engine, Proposals<?> proposals, LeaderSessions sessions) {
-this.sessions = sessions;
+        this.sessions = sessions;
         this.env = env;
         this.engine = engine;
         this.proposals = proposals;

@@ -269,7 +269,12 @@ public final class Member<R> implements ReplicatedGroup<R> {
             Barriers barriers = new Barriers(
                     env, peers, ledger.term(), () -> applier.applied().index());
             leadership = new Leadership<>(
-                    ledger.term(), proposals, barriers, new Handover(env, running, proposals, sessions), machine, sessions);
+                    ledger.term(),
+                    proposals,
+                    barriers,
+                    new Handover(env, running, proposals, sessions),
+                    machine,
+                    sessions);
         }
     }
 

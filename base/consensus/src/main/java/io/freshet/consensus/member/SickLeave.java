@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class SickLeave {
     private static final Logger LOG = LoggerFactory.getLogger(SickLeave.class);
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final double NOTICEABLE_LOSS_PERCENT = 0.5;
     /** By then a former leader's figures are those of a follower. */
     private static final Duration SETTLING = Duration.ofSeconds(3);
 
@@ -34,7 +35,7 @@ final class SickLeave {
         this.env = env;
         this.peers = peers;
         this.meter = meter;
-this.standsFromNanos = env.nanoTime();
+        this.standsFromNanos = env.nanoTime();
     }
 
     /** The other follower gets the answer too, which shows whether packets are lost where the leader has no part. */
@@ -49,25 +50,30 @@ this.standsFromNanos = env.nanoTime();
 
     /** A sick leader may lose its followers before it has handed over, and must then give them the first try at the election. */
     boolean allows(RaftMessage message) {
-        return !(message instanceof RaftMessage.Canvass canvass && canvass.trial()) || env.nanoTime() - standsFromNanos >= 0;
+        return !(message instanceof RaftMessage.Canvass canvass && canvass.trial())
+                || env.nanoTime() - standsFromNanos >= 0;
     }
 
     /** Called at each beat of a leader. */
     void review(Handover handover) {
         Health own = meter.health();
+        long now = env.nanoTime();
+        // A few losses in a row can silence it long before their share is known.
+        if (own.lossPercent() >= NOTICEABLE_LOSS_PERCENT) {
+            standsFromNanos = now + FRESH_NANOS;
+        }
         if (!own.isSuspect() || handover.isUnderWay()) {
             diagnosis.clear();
             return;
         }
-        long now = env.nanoTime();
         peers.names().forEach(member -> peers.send(member, new PeerMessage.Checkup()));
         answers.values().removeIf(answer -> now - answer.nanos > FRESH_NANOS);
         List<Health> others = answers.values().stream()
                 .map(answer -> answer.condition.health())
                 .toList();
         if (others.stream().anyMatch(own::isSickBeside)) {
-standsFromNanos = now + FRESH_NANOS;
-}
+            standsFromNanos = now + FRESH_NANOS;
+        }
         List<String> heirs = answers.entrySet().stream()
                 .filter(answer -> mayRelieve(answer.getValue().condition, own))
                 .map(Map.Entry::getKey)

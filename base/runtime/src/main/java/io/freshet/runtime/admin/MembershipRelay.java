@@ -153,7 +153,9 @@ public final class MembershipRelay {
             failures++;
         }
         if (informant == null) {
-            List<String> candidates = candidates().stream().filter(name -> !name.equals(failedLast)).toList();
+            List<String> candidates = candidates().stream()
+                    .filter(name -> !name.equals(failedLast))
+                    .toList();
             if (candidates.isEmpty()) {
                 candidates = env.config().names(Role.CONTROLLER);
             }

@@ -86,8 +86,8 @@ public enum Scenario {
     }
 
     public boolean needsMachines() {
-return this == MACHINE_LOSS || this == MACHINE_GONE;
-}
+        return this == MACHINE_LOSS || this == MACHINE_GONE;
+    }
 
     public boolean injectsFaults() {
         return !changesTheCatalog()

@@ -179,8 +179,10 @@ final class Scripts {
     static void machineGone(Stage stage) throws IOException {
         stage.waitSeconds(CALM_BEFORE);
         Cluster.Member primary = find(stage, "source", node -> node.leader() && SHIPMENTS.equals(node.source()));
-        loseMachine(stage, primary, Math.toIntExact(stage.cluster().replaceAfter().toSeconds()) + TIME_TO_REPLACE);
-        List<String> stayed = stage.nodes(node -> node.machine().equals(primary.machine()) && !List.of("worker", "gateway").contains(node.role()));
+        loseMachine(
+                stage, primary, Math.toIntExact(stage.cluster().replaceAfter().toSeconds()) + TIME_TO_REPLACE);
+        List<String> stayed = stage.nodes(node -> node.machine().equals(primary.machine())
+                && !List.of("worker", "gateway").contains(node.role()));
         if (!stayed.isEmpty()) {
             throw new BenchException(String.join(", ", stayed) + " were not replaced: the controller's log says why");
         }
@@ -224,8 +226,8 @@ final class Scripts {
     }
 
     private static void loseMachine(Stage stage, Cluster.Member one) throws IOException {
-loseMachine(stage, one, 15);
-}
+        loseMachine(stage, one, 15);
+    }
 
     private static void loseMachine(Stage stage, Cluster.Member one, int seconds) throws IOException {
         List<String> nodes = stage.nodes(node -> node.machine().equals(one.machine()));

@@ -1,6 +1,5 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.runtime.config.ClusterSetting;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.measure.Cost;
@@ -17,6 +16,7 @@ import io.freshet.consensus.member.Member;
 import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Footprint;
@@ -142,8 +142,8 @@ public final class BenchCluster implements Cluster, AutoCloseable {
 
     @Override
     public Duration replaceAfter() {
-return cluster.config().get(ClusterSetting.REPLACE_AFTER);
-}
+        return cluster.config().get(ClusterSetting.REPLACE_AFTER);
+    }
 
     @Override
     public void freeze(String worker, int seconds) throws IOException {

@@ -172,9 +172,7 @@ final class BenchCommand extends LumenCommand {
         require(
                 onlyCopy == null || (on != null && onlyCopy >= 1 && onlyCopy <= copies),
                 "--copy needs --on, and a number up to --copies");
-        require(
-                !scenario.needsMachines() || on != null,
-                scenario + " needs a cluster on several machines, with --on");
+        require(!scenario.needsMachines() || on != null, scenario + " needs a cluster on several machines, with --on");
         require(workload == Workload.LUMEN || !scenario.needsLumen(), scenario + " needs the lumen workload");
         require(
                 !postgres.isUsed() || (scenario == Scenario.STEADY && copies == 1),

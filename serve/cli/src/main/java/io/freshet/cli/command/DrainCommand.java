@@ -1,8 +1,7 @@
 package io.freshet.cli.command;
 
-import io.freshet.cli.machines.GatewayReach;
-import picocli.CommandLine.Option;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.GatewayReach;
 import io.freshet.cli.machines.Steering;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(

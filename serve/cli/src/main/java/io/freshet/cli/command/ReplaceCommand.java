@@ -1,11 +1,11 @@
 package io.freshet.cli.command;
 
-import io.freshet.cli.machines.GatewayReach;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Poll;
+import io.freshet.cli.machines.GatewayReach;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.Readiness;
 import io.freshet.runtime.NodeStatus;
@@ -58,8 +58,8 @@ final class ReplaceCommand extends ClusterCommand {
                     name + " doesn't answer, but still has a process: end that first");
             moves = !heirOf(lost, config).address().equals(lost.address());
             if (moves && !stopped) {
-GatewayReach.require(List.of(name), cluster, admin);
-}
+                GatewayReach.require(List.of(name), cluster, admin);
+            }
             if (lost.role().isVoter() && !isKnownToBeGone(cluster)) {
                 requireOthersCaughtUp(lost, admin);
             }

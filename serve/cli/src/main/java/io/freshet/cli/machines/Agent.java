@@ -1,12 +1,12 @@
 package io.freshet.cli.machines;
 
-import io.freshet.controller.healing.Offers;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.NodeProcesses;
 import io.freshet.cli.status.Admin;
+import io.freshet.controller.healing.Offers;
 import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;

@@ -25,13 +25,18 @@ public final class GatewayReach {
     public static void require(List<String> leaving, LocalCluster cluster, Admin admin) {
         List<String> unheard = new ArrayList<>(leaving);
         unheard.retainAll(admin.config().names(Role.GATEWAY));
-        unheard.removeIf(gateway -> Files.exists(cluster.folder().nodeFolder(gateway)) || !admin.config().isActive(gateway));
+        unheard.removeIf(gateway -> Files.exists(cluster.folder().nodeFolder(gateway))
+                || !admin.config().isActive(gateway));
         long asked = System.nanoTime();
-        boolean areInTouch = unheard.isEmpty() || Poll.until(() -> {
-            Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
-            unheard.removeIf(gateway -> roll.containsKey(gateway) && roll.get(gateway).atNanos() - asked > 0);
-            return unheard.isEmpty();
-        }, PATIENCE);
+        boolean areInTouch = unheard.isEmpty()
+                || Poll.until(
+                        () -> {
+                            Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
+                            unheard.removeIf(gateway -> roll.containsKey(gateway)
+                                    && roll.get(gateway).atNanos() - asked > 0);
+                            return unheard.isEmpty();
+                        },
+                        PATIENCE);
         CommandException.require(
                 areInTouch,
                 String.join(", ", unheard) + " can't be reached, and its sessions may still hold advisory locks:"

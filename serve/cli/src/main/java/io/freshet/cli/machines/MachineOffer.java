@@ -1,8 +1,7 @@
 package io.freshet.cli.machines;
 
-import java.util.stream.Stream;
-import io.freshet.controller.healing.Offer;
 import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.controller.healing.Offer;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -10,10 +9,11 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What an agent tells the controller of its machine, so that lost nodes can be placed there. */
 final class MachineOffer {
@@ -21,13 +21,17 @@ final class MachineOffer {
 
     /** There is none if the machine's own cluster file lets it run no voter or replica. */
     static Optional<Offer> of(String machine, ClusterConfig config, ClusterFolder folder) {
-        List<NodeSpec> own = config.nodes().stream().filter(node -> node.machine().equals(machine)).toList();
+        List<NodeSpec> own = config.nodes().stream()
+                .filter(node -> node.machine().equals(machine))
+                .toList();
         String address = own.isEmpty() ? machine : own.getFirst().host();
         Blueprint layout = config.layout();
         // A file with no layout doesn't say what else a machine is fit for, or which of its ports are open.
         Optional<Host> listed = layout == null
                 ? Optional.empty()
-                : Host.of(layout.machines()).stream().filter(host -> host.name().equals(address)).findFirst();
+                : Host.of(layout.machines()).stream()
+                        .filter(host -> host.name().equals(address))
+                        .findFirst();
         if (layout == null || listed.isEmpty() || !takesData(listed.get())) {
             return Optional.empty();
         }
@@ -54,7 +58,11 @@ final class MachineOffer {
         Map<String, Long> sizes = new HashMap<>();
         for (NodeSpec node : nodes) {
             if (Offer.isWantedFor(node.role())) {
-                sizes.put(node.name(), FileTrees.files(folder.nodeFolder(node.name())).stream().mapToLong(file -> file.toFile().length()).sum());
+                sizes.put(
+                        node.name(),
+                        FileTrees.files(folder.nodeFolder(node.name())).stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum());
             }
         }
         return sizes;

@@ -106,9 +106,9 @@ public final class Steering implements AutoCloseable {
     public void drain(List<String> names, boolean areStopped) throws IOException {
         if (!names.isEmpty()) {
             awaitStandIns(names);
-if (!areStopped) {
-GatewayReach.require(names, cluster, admin);
-}
+            if (!areStopped) {
+                GatewayReach.require(names, cluster, admin);
+            }
             progress.accept("Draining: " + describe(names));
             commit(Membership.Change.draining(names));
         }

@@ -56,7 +56,8 @@ public final class Listener {
     /** Starts to listen. If the port can't be had, the node stops. */
     public Listener(NettyEnv env, int port, List<Server> servers, AtomicInteger connections) {
         this.servers = List.copyOf(servers);
-this.arrivals = servers.stream().map(server -> new Arrivals(server.loop)).toList();
+        this.arrivals =
+                servers.stream().map(server -> new Arrivals(server.loop)).toList();
         this.connections = connections;
         this.mostConnections = ConnectionLimit.of(env.config()).accepted();
         this.env = env;
@@ -149,7 +150,7 @@ this.arrivals = servers.stream().map(server -> new Arrivals(server.loop)).toList
                 clients.remove(client);
             });
             Server server = servers.get(next);
-Arrivals queue = arrivals.get(next);
+            Arrivals queue = arrivals.get(next);
             next = (next + 1) % servers.size();
             client.config().setOption(ChannelOption.TCP_NODELAY, true);
             client.config().setOption(ChannelOption.SO_KEEPALIVE, true);
@@ -163,9 +164,9 @@ Arrivals queue = arrivals.get(next);
                 }
             });
             queue.add(() -> {
-var _ = server.loop.eventLoop().register(client);
-env.execute(() -> enlist(client));
-});
+                var _ = server.loop.eventLoop().register(client);
+                env.execute(() -> enlist(client));
+            });
         }
     }
 

@@ -1,12 +1,12 @@
 package io.freshet.e2e.commands;
 
-import io.freshet.cli.status.Readiness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.Logins;
+import io.freshet.cli.status.Readiness;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.config.ClusterConfig;
@@ -109,7 +109,9 @@ class MachinesTest {
             admin.followMembership();
             TestCluster.await(
                     "the voters have moved and caught up",
-                    () -> voters.stream().allMatch(voter -> admin.config().node(voter).host().equals("127.0.0.7"))
+                    () -> voters.stream()
+                                    .allMatch(voter ->
+                                            admin.config().node(voter).host().equals("127.0.0.7"))
                             && Readiness.whyNotReady(voters, admin.statuses()).isEmpty());
         }
 
@@ -210,8 +212,8 @@ class MachinesTest {
 
     /** The cluster is on machines 2 to 4, and any further one only has an agent. */
     private void found(int lastMachine) throws IOException, SQLException {
-found(lastMachine, 900);
-}
+        found(lastMachine, 900);
+    }
 
     private void found(int lastMachine, int replaceAfterSeconds) throws IOException, SQLException {
         int port = TestCluster.onFreePorts(new Layout(List.of("s"), 3, 9, 2, Layout.DEFAULT_PORT))
@@ -234,8 +236,8 @@ found(lastMachine, 900);
                         port,
                         "--set",
                         "store.move_overlap_ms=500",
-"--set",
-"replace_after_seconds=" + replaceAfterSeconds,
+                        "--set",
+                        "replace_after_seconds=" + replaceAfterSeconds,
                         "--set",
                         "java_options=-Xmx300m -XX:TieredStopAtLevel=1")
                 .succeeded();

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /** Five machines that share the voters and replicas, with agents that offer room and start the nodes that move to them. None stops a node that has left. */
 final class Agents {
-    static final List<String> MACHINES = IntStream.rangeClosed(1, 5).mapToObj(number -> "m" + number).toList();
+    static final List<String> MACHINES =
+            IntStream.rangeClosed(1, 5).mapToObj(number -> "m" + number).toList();
 
     private final Scenario scenario;
     private final Simulation sim;
@@ -42,7 +43,8 @@ final class Agents {
         Map<String, Integer> dealt = new HashMap<>();
         List<NodeSpec> nodes = new ArrayList<>();
         for (NodeSpec node : config.nodes()) {
-            int place = Math.floorMod(seed * node.group().hashCode() + dealt.merge(node.group(), 1, Integer::sum), MACHINES.size());
+            int place = Math.floorMod(
+                    seed * node.group().hashCode() + dealt.merge(node.group(), 1, Integer::sum), MACHINES.size());
             nodes.add(Offer.isWantedFor(node.role()) ? node.at(MACHINES.get(place), nodes.size() + 1) : node);
         }
         return new ClusterConfig(ClusterConfig.VERSION, config.secret(), true, config.settings(), nodes);
@@ -59,7 +61,8 @@ final class Agents {
 
     private Env startAgent(Env env, String machine) {
         MembershipRelay.join(env);
-        Offers.keepMaking(env, () -> Optional.of(new Offer(machine, machine, "", List.of(), 100, Long.MAX_VALUE, Map.of())));
+        Offers.keepMaking(
+                env, () -> Optional.of(new Offer(machine, machine, "", List.of(), 100, Long.MAX_VALUE, Map.of())));
         env.onMembership(() -> sim.after(Duration.ZERO, () -> follow(env.config())));
         return env;
     }

@@ -1,14 +1,15 @@
 package io.freshet.e2e.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
-import static java.time.Duration.ofMillis;
 import static io.freshet.e2e.simulation.MembershipSimulationTest.seeds;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
-import io.freshet.runtime.config.NodeSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Machines that stay away. {@code -Dsimulation.first=N -Dsimulation.seeds=M} runs other seeds, or more. */
 class LostMachineSimulationTest {
@@ -26,7 +27,9 @@ class LostMachineSimulationTest {
             Simulation sim = scenario.sim;
             Agents agents = new Agents(scenario);
             sim.runUntil(scenario::areVotersReady);
-            String machine = sim.config().node(seed % 2 == 0 ? "a-1" : scenario.controllerLeader()).machine();
+            String machine = sim.config()
+                    .node(seed % 2 == 0 ? "a-1" : scenario.controllerLeader())
+                    .machine();
             Return how = Return.values()[(int) (seed % Return.values().length)];
             List<SimNode> lost = List.copyOf(agents.on(machine));
             lost.forEach(how == Return.FROM_A_PAUSE ? SimNode::pause : SimNode::losePower);
@@ -75,7 +78,9 @@ class LostMachineSimulationTest {
         sim.node("a-2").restart();
 
         sim.runFor(ofSeconds(9));
-        assertThat(sim.config().epoch()).as("changes for the machine's other nodes").isPositive();
+        assertThat(sim.config().epoch())
+                .as("changes for the machine's other nodes")
+                .isPositive();
         assertThat(sim.config().node("a-1")).isEqualTo(voter);
         lost.forEach(SimNode::restart);
         scenario.check();

@@ -1,13 +1,5 @@
 package io.freshet.e2e.simulation;
 
-import java.util.concurrent.TimeUnit;
-import io.freshet.runtime.Stage;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleConfig;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.MockClock;
-import io.micrometer.core.instrument.MeterRegistry;
 import static io.freshet.e2e.simulation.MembershipSimulationTest.seeds;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -15,12 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.load.RunLoad;
 import io.freshet.runtime.Node;
+import io.freshet.runtime.Stage;
 import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.FaultInjector;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MockClock;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleConfig;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,13 +74,20 @@ class SickMachineSimulationTest {
             long bySick = sentBytes(scenario, "a-r2", "b-r2");
             long byOthers = sentBytes(scenario, "a-r1", "b-r1");
             MeterRegistry meters = new SimpleMeterRegistry(SimpleConfig.DEFAULT, new MockClock());
-            scenario.sim.config().names(Role.WORKER).forEach(worker -> ((CompositeMeterRegistry) scenario.envOf(worker).metrics()).add(meters));
+            scenario.sim
+                    .config()
+                    .names(Role.WORKER)
+                    .forEach(worker ->
+                            ((CompositeMeterRegistry) scenario.envOf(worker).metrics()).add(meters));
             scenario.checkFreshnessThroughout();
             scenario.sim.runFor(ofSeconds(7));
             Timer gate = meters.get(Stage.METER).tag("stage", "gate").timer();
-            assertThat(sentBytes(scenario, "a-r2", "b-r2") - bySick).isLessThan((sentBytes(scenario, "a-r1", "b-r1") - byOthers) / 10);
+            assertThat(sentBytes(scenario, "a-r2", "b-r2") - bySick)
+                    .isLessThan((sentBytes(scenario, "a-r1", "b-r1") - byOthers) / 10);
             assertThat(gate.count()).isGreaterThan(100);
-            assertThat(gate.max(TimeUnit.MILLISECONDS)).as("any step's wait for a replica; the slow one takes up to 90 ms").isLessThan(30);
+            assertThat(gate.max(TimeUnit.MILLISECONDS))
+                    .as("any step's wait for a replica; the slow one takes up to 90 ms")
+                    .isLessThan(30);
             scenario.check();
         });
     }

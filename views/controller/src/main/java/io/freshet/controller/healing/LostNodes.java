@@ -1,29 +1,29 @@
 package io.freshet.controller.healing;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.Timer;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.Timer;
 import io.freshet.runtime.admin.Attendance;
-import io.freshet.runtime.config.Role;
-import io.freshet.runtime.config.NodeSpec;
-import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's watch for voters and replicas that have been silent for {@code replace_after_seconds}, which it gives another address, as
@@ -38,7 +38,8 @@ public final class LostNodes {
         String loggedObstacle = "";
 
         /** Its answer in this round. */
-        @Nullable NodeStatus status;
+        @Nullable
+        NodeStatus status;
 
         Watched(CallClient<Attendance.Ask, NodeStatus> client) {
             this.client = client;
@@ -87,7 +88,8 @@ public final class LostNodes {
             }
         });
         watched.keySet().retainAll(kept);
-        nodes.forEach(node -> watched.computeIfAbsent(node, _ -> new Watched(new CallClient<>(env, node.name(), Attendance.PROTOCOL))));
+        nodes.forEach(node -> watched.computeIfAbsent(
+                node, _ -> new Watched(new CallClient<>(env, node.name(), Attendance.PROTOCOL))));
     }
 
     private void ask(Watched node) {
@@ -106,7 +108,11 @@ public final class LostNodes {
                 .filter(node -> node.getValue().status == null)
                 .map(node -> node.getKey().machine())
                 .collect(Collectors.toSet());
-        NewHomes homes = new NewHomes(standing.stream().filter(offer -> !troubled.contains(offer.machine())).toList(), env.config().nodes());
+        NewHomes homes = new NewHomes(
+                standing.stream()
+                        .filter(offer -> !troubled.contains(offer.machine()))
+                        .toList(),
+                env.config().nodes());
         List<NodeSpec> heirs = new ArrayList<>();
         watched.forEach((node, its) -> {
             if (period.multipliedBy(its.silentRounds - 1L).compareTo(patience) >= 0) {
@@ -127,7 +133,12 @@ public final class LostNodes {
                 ? "no machine apart from the rest of its group has an agent and room for it. Add one, or use freshet replace"
                 : "the voters that it would copy are not at work and caught up. Bring it or them back";
         if (heir.isPresent()) {
-            LOG.warn("{} on {} has been silent for {} s, and is replaced on {}", lost.name(), lost.machine(), patience.toSeconds(), heir.get().machine());
+            LOG.warn(
+                    "{} on {} has been silent for {} s, and is replaced on {}",
+                    lost.name(),
+                    lost.machine(),
+                    patience.toSeconds(),
+                    heir.get().machine());
         } else if (!obstacle.equals(its.loggedObstacle)) {
             its.loggedObstacle = obstacle;
             LOG.warn("{} on {} seems lost, but can't be replaced: {}.", lost.name(), lost.machine(), obstacle);
@@ -148,6 +159,7 @@ public final class LostNodes {
                 .filter(NodeStatus::ready)
                 .toList();
         // Capture nodes that follow no database have no leader.
-        return 2 * ready.size() > voters.size() && (lost.role() == Role.CAPTURE || ready.stream().anyMatch(NodeStatus::leader));
+        return 2 * ready.size() > voters.size()
+                && (lost.role() == Role.CAPTURE || ready.stream().anyMatch(NodeStatus::leader));
     }
 }

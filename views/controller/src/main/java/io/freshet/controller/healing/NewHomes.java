@@ -2,12 +2,12 @@ package io.freshet.controller.healing;
 
 import io.freshet.runtime.config.NodeSpec;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -34,13 +34,19 @@ final class NewHomes {
         List<NodeSpec> fellows = nodes.stream()
                 .filter(node -> node.group().equals(lost.group()) && !node.equals(lost))
                 .toList();
-        long needed = ROOM_FACTOR * fellows.stream().mapToLong(node -> folderBytes.getOrDefault(node.name(), 0L)).max().orElse(0);
+        long needed = ROOM_FACTOR
+                * fellows.stream()
+                        .mapToLong(node -> folderBytes.getOrDefault(node.name(), 0L))
+                        .max()
+                        .orElse(0);
         Optional<NodeSpec> heir = offers.stream()
                 .filter(offer -> offer.takes(lost.role()) && !offer.machine().equals(lost.machine()))
-                .filter(offer -> fellows.stream().noneMatch(node -> node.machine().equals(offer.machine())))
+                .filter(offer ->
+                        fellows.stream().noneMatch(node -> node.machine().equals(offer.machine())))
                 .filter(offer -> countIn(offer.zone(), fellows) <= countIn(lost.zone(), fellows))
                 .filter(offer -> offer.freeBytes() - promisedBytes.getOrDefault(offer.machine(), 0L) >= needed)
-                .min(Comparator.<Offer>comparingLong(offer -> countIn(offer.zone(), fellows)).thenComparingLong(this::countNodes))
+                .min(Comparator.<Offer>comparingLong(offer -> countIn(offer.zone(), fellows))
+                        .thenComparingLong(this::countNodes))
                 .map(offer -> lost.at(offer.host(), freePort(offer)).on(offer.machine(), offer.zone()));
         heir.ifPresent(node -> {
             nodes.set(nodes.indexOf(lost), node);
@@ -54,7 +60,9 @@ final class NewHomes {
     }
 
     private long countNodes(Offer offer) {
-        return nodes.stream().filter(node -> node.machine().equals(offer.machine())).count();
+        return nodes.stream()
+                .filter(node -> node.machine().equals(offer.machine()))
+                .count();
     }
 
     private int freePort(Offer offer) {

@@ -1,8 +1,8 @@
 package io.freshet.controller.healing;
 
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +16,14 @@ import java.util.Map;
  * @param freeBytes the room on its disk
  * @param folderBytes the size of the folder of each node that it runs
  */
-public record Offer(String host, String machine, String zone, List<Role> roles, int firstPort, long freeBytes, Map<String, Long> folderBytes) {
+public record Offer(
+        String host,
+        String machine,
+        String zone,
+        List<Role> roles,
+        int firstPort,
+        long freeBytes,
+        Map<String, Long> folderBytes) {
     static final Protocol<Offer, Noted> PROTOCOL = Protocol.of("controller/offer", 1, Offer.class, Noted.class);
 
     record Noted() {}
@@ -28,7 +35,8 @@ public record Offer(String host, String machine, String zone, List<Role> roles, 
 
     /** How often offers are made and nodes are asked how they are. */
     static Duration period(ClusterConfig config) {
-        return Duration.ofMillis(Math.clamp(config.get(ClusterSetting.REPLACE_AFTER).toMillis() / 10, 500, 10_000));
+        return Duration.ofMillis(
+                Math.clamp(config.get(ClusterSetting.REPLACE_AFTER).toMillis() / 10, 500, 10_000));
     }
 
     boolean takes(Role role) {

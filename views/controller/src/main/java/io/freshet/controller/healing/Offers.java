@@ -1,16 +1,16 @@
 package io.freshet.controller.healing;
 
 import io.freshet.runtime.Env;
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ClusterSetting;
-import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The offers that a voter of the controller has lately had. Each voter gets them all, so none is logged. */
@@ -33,7 +33,12 @@ public final class Offers {
     /** For an agent: goes on making whatever offer {@code survey} gives, which runs on another thread. */
     public static void keepMaking(Env env, Supplier<Optional<Offer>> survey) {
         if (env.config().get(ClusterSetting.REPLACE_AFTER).isPositive()) {
-            make(env, survey, env.config().names(Role.CONTROLLER).stream().map(voter -> new CallClient<>(env, voter, Offer.PROTOCOL)).toList());
+            make(
+                    env,
+                    survey,
+                    env.config().names(Role.CONTROLLER).stream()
+                            .map(voter -> new CallClient<>(env, voter, Offer.PROTOCOL))
+                            .toList());
         }
     }
 
@@ -46,11 +51,12 @@ public final class Offers {
     private static void make(Env env, Supplier<Optional<Offer>> survey, List<CallClient<Offer, Offer.Noted>> voters) {
         Duration period = Offer.period(env.config());
         env.offload(survey, found -> {
-            found.ifPresent(offer -> voters.forEach(voter -> voter.call(offer, period.multipliedBy(PERIODS_VALID), outcome -> {
-                if (!(outcome instanceof Outcome.Done)) {
-                    voter.close();
-                }
-            })));
+            found.ifPresent(offer ->
+                    voters.forEach(voter -> voter.call(offer, period.multipliedBy(PERIODS_VALID), outcome -> {
+                        if (!(outcome instanceof Outcome.Done)) {
+                            voter.close();
+                        }
+                    })));
             env.schedule(period, () -> make(env, survey, voters));
         });
     }
