@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The asking side: keeps each open call with a gateway that is fit to serve it. It belongs to one loop, except where noted. */
 final class Forwarder {
-    private static final Duration TICK = Duration.ofMillis(100);
+    private static final Duration TICK = Duration.ofMillis(50);
     /** After a change of members, new owners have this long to fetch their views before subscriptions move to them. */
     private static final Duration SETTLING = Duration.ofSeconds(10);
 

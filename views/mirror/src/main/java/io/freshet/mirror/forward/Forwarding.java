@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What a gateway and an owner of its clients' views say to each other. A call's id is never used twice. */
 final class Forwarding {
     static final Protocol<Request, Reply> PROTOCOL = Protocol.of("mirror.forward", 1, Request.class, Reply.class);
-    static final Duration PULSE = Duration.ofMillis(200);
+    static final Duration PULSE = Duration.ofMillis(100);
 
     private Forwarding() {}
 

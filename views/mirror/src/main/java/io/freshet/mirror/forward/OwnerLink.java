@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The link to one gateway as an owner, and the calls that are open on it. Ticks are counted, so that a pause here is not blamed on it. */
 final class OwnerLink implements Link.Listener<Forwarding.Reply> {
-    private static final int SILENT_TICKS = 6;
+    private static final int SILENT_TICKS = 5;
+    private static final int CONNECTING_TICKS = 12;
     /** A new process takes this long over its first handshakes. */
-    private static final int FIRST_TICKS = 20;
+    private static final int FIRST_TICKS = 40;
 
-    private static final int STALE_TICKS = 30;
-    private static final int BEHIND_TICKS = 10;
+    private static final int STALE_TICKS = 60;
+    private static final int BEHIND_TICKS = 20;
 
     /** From best to worst. */
     enum Fitness {
@@ -79,7 +80,7 @@ final class OwnerLink implements Link.Listener<Forwarding.Reply> {
             behindTicks = 0;
         }
         behindTicks++;
-        if (++quietTicks >= (link.isOpen() ? STALE_TICKS : 2 * SILENT_TICKS)) {
+        if (++quietTicks >= (link.isOpen() ? STALE_TICKS : SILENT_TICKS + CONNECTING_TICKS)) {
             close();
             link = env.network().connect(gateway, Forwarding.PROTOCOL, this);
             forwarder.askAgain(this);

@@ -8,9 +8,9 @@ import java.util.Set;
 /** The calls for views that have the same shard and owners, and the one gateway that serves them now. */
 final class Route {
     /** Two owners lose and find a shard's leader together, but their pulses tell of it at different times. */
-    private static final int POOR_TICKS = 4;
+    private static final int POOR_TICKS = 8;
     /** A gateway that is back must last this long before it is given its calls again. */
-    private static final int RETURN_TICKS = 100;
+    private static final int RETURN_TICKS = 200;
 
     private final int shard;
     private final List<OwnerLink> choices;
