@@ -42,7 +42,7 @@ class MigrationRecordsSimulationTest {
     }
 
     private static String migration(int number) {
-        return "UPDATE a.total SET n = n + 1; CREATE SCHEMA m%1$d; INSERT INTO a.done (name) VALUES ('m%1$d')"
+        return "UPDATE a.total SET n = n + 1; CREATE SCHEMA m%1$d; INSERT INTO a.done (name) VALUES ('m%1$d') RETURNING name"
                 .formatted(number);
     }
 
@@ -176,7 +176,7 @@ class MigrationRecordsSimulationTest {
                 .isEqualTo(names);
         int total = Integer.parseInt(gateways.run("SELECT n FROM a.total"));
         assertThat(names.split(",")).hasSize(total);
-        assertThat(migrations).filteredOn(SqlClient.Answer::succeeded).hasSizeBetween(1, total);
+        assertThat(migrations).filteredOn(SqlClient.Answer::succeeded).extracting(SqlClient.Answer::value).isNotEmpty().isSubsetOf(names.split(","));
         assertThat(others).anyMatch(SqlClient.Answer::succeeded);
     }
 
