@@ -176,7 +176,11 @@ class MigrationRecordsSimulationTest {
                 .isEqualTo(names);
         int total = Integer.parseInt(gateways.run("SELECT n FROM a.total"));
         assertThat(names.split(",")).hasSize(total);
-        assertThat(migrations).filteredOn(SqlClient.Answer::succeeded).extracting(SqlClient.Answer::value).isNotEmpty().isSubsetOf(names.split(","));
+        assertThat(migrations)
+                .filteredOn(SqlClient.Answer::succeeded)
+                .extracting(SqlClient.Answer::value)
+                .isNotEmpty()
+                .isSubsetOf(names.split(","));
         assertThat(others).anyMatch(SqlClient.Answer::succeeded);
     }
 
