@@ -48,6 +48,23 @@ each, on a busy machine).
 The last span has no end, so bands learnt `bound IS NULL OR point < bound`. The first version was wrong, and the random comparison with PostgreSQL caught it in its
 eighth step: that condition is true of a NULL point, which a band drops. It now counts only beside a bound that rejects NULL.
 
+On a cluster the as-of still took 6.7 to 7.5 CPU s once warm, the range 4.8 to 5.3 and the inequalities 3.1 to 3.6 (`bench/plans.py`, at a load of over 100). Two things were at fault.
+
+- **Each point searched every level of the interval tree.** While the intervals rest, their bounds cut the values into segments, and a segment's first search is remembered. By itself that gave 3.2 to 3.6 for the range and 2.0 to 2.7 for
+  the inequalities, and nothing for the as-of.
+- **The as-of's spans come out of a window, after all the points.** A key without intervals only hashes its points, so a million were hashed under the one empty key, spilled, and taken out one search at a time: 60% of the profile.
+  A join without a key now sorts from the start.
+
+Three fills in a row on a new cluster, at `5fe793c7` on 32 idle cores, CPU seconds of workers and replicas:
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| as of | 17.5 | 6.5 | 2.1 |
+| range | 7.6 | 3.1 | 2.8 |
+| inequalities | 1.9 | 1.7 | 2.0 |
+
+What the first two lose is [cold code](fills-of-tpch.md#cold-code). A star of seven tables, written in three orders, took 1.40, 1.24 and 1.44 in its third fills.
+
 ## The latest row of each key
 
 | form | it visited | now |
@@ -61,11 +78,12 @@ eighth step: that condition is true of a NULL point, which a band drops. It now 
 `EXISTS` of a different value, as in TPC-H's q21, kept two top-1s of the whole table and joined their pairs. It now compares with each key's `min` and `max`.
 
 On a cluster with one worker, 500 appends in their own commits cost 0.35 to 0.45 CPU s in each of the three forms, and 0.22 and 0.48 with `DISTINCT ON`: all of it is
-the steps' own cost. There the million rows of the as-of took 8.4 CPU s, of the range 7.5 and of the inequalities 3.4, in a second run on a busy machine. The first as-of,
-on a cold worker, took 30.
+the steps' own cost. In one commit they take at most 10 CPU ms in each form, which is the clock's grain.
 
 ## A top 10 with a parent's column
 
 Moving the limit below the join would be wrong, since nothing says that every row has its parent. So the join stays as a test of existence, which a change
 to the parent's other columns doesn't pass, and the shown rows look those up again. Ties break by columns from the left, so a column
 that may break one stays where it is.
+
+Over a million accounts and ten branches, with one client that updated both 272 times a second, such a view was at most 49 ms behind (one run of 6 s).

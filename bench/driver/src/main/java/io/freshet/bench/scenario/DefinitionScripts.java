@@ -13,12 +13,13 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The steps of the scenarios that change the catalog under load. */
+/** The steps of the scenarios that change the catalog, or run big queries, under load. */
 final class DefinitionScripts {
     private static final int CALM = 5;
     private static final int PATIENCE_SECONDS = 120;
     private static final int MERGED_VIEWS = 60;
     private static final int RIVALRY_SECONDS = 40;
+    private static final int QUERY_SECONDS = 20;
     private static final int FUSE_SECONDS = 20;
     private static final int EXPLOSION_SECONDS = 15;
 
@@ -87,6 +88,17 @@ final class DefinitionScripts {
         stage.note("a thousand rows come to match every shipment of the biggest carrier");
         stage.note("the view in the same group was at most " + worstLag("neighbour") + " ms behind");
         stage.note("recalled waits for " + describe("recalled", "waiting_for"));
+    }
+
+    void heavyQueries() throws SQLException {
+        stage.note("one-off queries begin to join all shipments and orders");
+        for (Instant enough = Instant.now().plusSeconds(QUERY_SECONDS);
+                Instant.now().isBefore(enough); ) {
+            timed("""
+                    SELECT o.customer_id, count(*), sum(s.weight_kg)
+                    FROM shipments.shipments s JOIN orders.orders o ON o.id = s.order_id
+                    GROUP BY 1 ORDER BY 2 DESC LIMIT 10""", "one is answered");
+        }
     }
 
     /** Each new definition gives the same rows as the old, so the subscribers' sums are still checked. */

@@ -45,6 +45,9 @@ public enum Scenario {
     /** A view that joins the two biggest tables is created. */
     NEW_JOIN,
 
+    /** The two biggest tables are joined by one SELECT after another. */
+    HEAVY_QUERY,
+
     /** One join explodes as it fills, and another later, in a group that it shares. */
     EXPLODING_JOIN,
 
@@ -80,6 +83,7 @@ public enum Scenario {
                 || this == BULK_DELETE
                 || this == PARTITION
                 || this == THREE_FAILURES
+                || this == HEAVY_QUERY
                 || this == HOT_ROW
                 || needsMachines()
                 || this == RESIZE;
@@ -91,7 +95,15 @@ public enum Scenario {
 
     public boolean injectsFaults() {
         return !changesTheCatalog()
-                && !EnumSet.of(STEADY, BULK_UPDATE, BULK_DELETE, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT)
+                && !EnumSet.of(
+                                STEADY,
+                                BULK_UPDATE,
+                                BULK_DELETE,
+                                HOT_ROW,
+                                HEAVY_QUERY,
+                                ROLLING_RESTART,
+                                RESIZE,
+                                RECONNECT)
                         .contains(this);
     }
 
@@ -146,6 +158,7 @@ public enum Scenario {
             case THREE_FAILURES -> Scripts.threeFailures(stage);
             case HOT_ROW -> Scripts.hotRow(stage);
             case NEW_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::newJoin);
+            case HEAVY_QUERY -> DefinitionScripts.play(stage, DefinitionScripts::heavyQueries);
             case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
             case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
             case MERGE -> DefinitionScripts.play(stage, DefinitionScripts::merge);

@@ -1,23 +1,24 @@
 package io.freshet.source.replica;
 
-import io.freshet.runtime.disk.DiskException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Objects;
-import io.freshet.plan.Padding;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.ScratchFile;
 import io.freshet.core.storage.ScratchFiles;
+import io.freshet.core.storage.Slice;
+import io.freshet.plan.Padding;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.SimScratchFile;
 import io.freshet.sim.Simulation;
-import io.freshet.core.storage.Slice;
 import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ColumnCopyTest {
     private static final int ROWS = 10_000;
@@ -69,7 +70,9 @@ class ColumnCopyTest {
     private Spilled spilledRows() {
         SpillingMap map = new SpillingMap();
         for (int id = 0; id < ROWS; id++) {
-            map.put(Slice.of(new RowBuilder().addWord(id)), Slice.of(new RowBuilder().addText("row").addWord(id)));
+            map.put(
+                    Slice.of(new RowBuilder().addWord(id)),
+                    Slice.of(new RowBuilder().addText("row").addWord(id)));
         }
         map.spill(sim.tool("replica"), () -> {});
         sim.runUntil(() -> map.ownFiles() != null);
@@ -81,7 +84,9 @@ class ColumnCopyTest {
         for (long place = 0; place < RowMapView.END; place = copy.stripeEnd(place)) {
             sum += copy.read(place, stripe -> {
                 Stripe.Values ids = stripe.column(1, Padding.NONE);
-                return IntStream.range(0, stripe.rows()).mapToLong(row -> RowFormat.word(ids.data(), ids.starts()[row])).sum();
+                return IntStream.range(0, stripe.rows())
+                        .mapToLong(row -> RowFormat.word(ids.data(), ids.starts()[row]))
+                        .sum();
             });
         }
         return sum;
