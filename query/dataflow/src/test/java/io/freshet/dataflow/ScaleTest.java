@@ -130,6 +130,18 @@ class ScaleTest {
     }
 
     @Test
+    void aLateralItemIsComputedOnlyForTheRowsThatTheWhereKeeps() {
+        String query = "SELECT f.id, near.id AS other FROM s.big f,"
+                + " LATERAL (SELECT id FROM s.big WHERE id > f.id ORDER BY id LIMIT 2) near WHERE f.id = 5";
+        ViewDef view = schema.view("v", query);
+        Ranges ranges = start(view, 1, 32 << 20);
+        ranges.feed(big, rows(10_000, _ -> 1));
+        ranges.completeStep(contents);
+
+        assertThat(contents.counts(view)).hasSize(2);
+    }
+
+    @Test
     void longSeriesOfManyRowsStopAtTheLimit() {
         String query = "SELECT count(*) FROM s.big, generate_series(to_timestamp(v), to_timestamp(v + 1000000), '1 s')";
         Ranges ranges = start(schema.view("v", query), 1, Long.MAX_VALUE);

@@ -50,6 +50,19 @@ class PlannerTest {
     }
 
     @Test
+    void aNewStandbyHasThePlanOfItsHolder() {
+        cluster.createView(10, 0);
+        cluster.run(20);
+        Run first = cluster.placement.runs().getFirst();
+        cluster.tableRows.merge(0L, 1000L, Long::sum);
+        cluster.alive.remove(first.workers().getFirst());
+        cluster.run(100);
+
+        assertOneSettledGroup();
+        assertThat(cluster.placement.runs()).extracting(Run::tableRows).containsOnly(first.tableRows());
+    }
+
+    @Test
     void aLostWorkerIsReplacedAndARestartedOneIsNotTrusted() {
         cluster.createView(10, 0);
         cluster.run(20);
