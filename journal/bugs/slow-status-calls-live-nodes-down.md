@@ -30,3 +30,16 @@ Old and new commands in turn on one cluster, at a load of 90 on 32 cores:
 No test has a cluster of over 100 nodes with no roll.
 
 **Cost.** A starved `status` is late instead of wrong. With three times as many runnable threads as cores, it can still miss 3 s.
+
+## Keeping the 3 s
+
+A gateway that had said that it was ready was waited for up to 15 s, even if it then stopped. That wait now ends 2.5 s after the JVM's start, unless the command's own machine is short of CPU.
+The command also reads only its own options, and loads its libraries side by side; neither was timed by itself.
+
+At full Lumen on a quiet machine of 32 cores, with the launcher and the archive of classes, 57 calls in two runs of the code of `1cae6398`:
+
+| | calls | seconds |
+| --- | --- | --- |
+| During `node-loss`, with a node dead | 12 | 1.2 to 2.4 |
+| A gateway, a whole shard and a voter of the controller paused | 2 | 2.57 |
+| The rest, many with ten nodes sick | 43 | 1.1 to 2.87 |

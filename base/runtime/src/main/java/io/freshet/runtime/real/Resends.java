@@ -8,7 +8,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
  * How soon TCP sends a lost packet again. By itself Linux waits at least 200 ms, and doubles that up to two minutes, so that a connection
  * can stay still long after its network has recovered. Since 6.15 a socket can ask for less. See {@code journal/sick-machines.md}.
  */
-public final class Resends {
+final class Resends {
     private static final int IPPROTO_TCP = 6;
     private static final IntegerUnixChannelOption LONGEST =
             new IntegerUnixChannelOption("TCP_RTO_MAX_MS", IPPROTO_TCP, 44);
@@ -24,13 +24,9 @@ public final class Resends {
 
     private Resends() {}
 
-    /** For any connection. */
-    public static void capWait(Channel socket) {
+    /** Only between nodes. A client may wait for ever on a connection that the kernel has given up while it was away. */
+    static void hasten(Channel socket) {
         set(socket, LONGEST, LONGEST_MILLIS);
-    }
-
-    /** Only where both ends do it, since it also keeps an end from delaying its acknowledgements for that long. */
-    static void shortenFirstWait(Channel socket) {
         set(socket, SHORTEST, SHORTEST_MICROS);
     }
 

@@ -46,8 +46,7 @@ public final class Sockets {
             config.setOption(EpollChannelOption.TCP_KEEPIDLE, 10);
             config.setOption(EpollChannelOption.TCP_KEEPINTVL, 5);
             config.setOption(EpollChannelOption.TCP_KEEPCNT, 6);
-            Resends.capWait(channel);
-            Resends.shortenFirstWait(channel);
+            Resends.hasten(channel);
         }
     }
 }

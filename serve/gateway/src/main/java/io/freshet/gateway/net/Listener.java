@@ -2,7 +2,6 @@ package io.freshet.gateway.net;
 
 import io.freshet.gateway.limit.ConnectionLimit;
 import io.freshet.runtime.real.NettyEnv;
-import io.freshet.runtime.real.Resends;
 import io.freshet.runtime.real.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -154,7 +153,6 @@ public final class Listener {
             next = (next + 1) % servers.size();
             client.config().setOption(ChannelOption.TCP_NODELAY, true);
             client.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-            Resends.capWait(client);
             client.config().setWriteBufferWaterMark(WATER_MARKS);
             client.pipeline().addLast(new ChannelInitializer<Channel>() {
                 @Override
