@@ -109,6 +109,7 @@ public final class Planner {
         private final List<Run> started = new ArrayList<>();
         private final List<Long> stopped = new ArrayList<>();
         private final Duration quiet = now.minus(catalogChangedAt);
+        private final boolean allSettled;
         private long nextGroup;
 
         Round(Situation situation) {
@@ -118,6 +119,7 @@ public final class Planner {
                     .map(ViewDef::id)
                     .collect(Collectors.toSet());
             this.nextGroup = situation.nextGroup();
+            this.allSettled = situation.groups().stream().allMatch(group -> group.isSettled() || group.isBroken());
         }
 
         Placement.Change plan() {
@@ -298,8 +300,7 @@ public final class Planner {
 
         /** A fill takes processors from the runs that publish, so those that can wait are done one at a time. */
         private boolean isCalm() {
-            return shortages.isEmpty()
-                    && situation.groups().stream().allMatch(group -> group.isSettled() || group.isBroken());
+            return shortages.isEmpty() && allSettled;
         }
 
         /** Halves a broken group until the view to blame stands alone. That one is tried again now and then. */
