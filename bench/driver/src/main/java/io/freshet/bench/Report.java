@@ -50,7 +50,8 @@ public final class Report {
                     lumen.run().findings().samples().stream()
                             .filter(sample -> sample.origin() == Sample.Origin.SINK)
                             .count());
-            addPercentiles("sink_freshness", meters.sinkFreshness());
+            addPercentiles("sink_freshness", meters.sinks().ofChanges());
+            figure("sink_progress_p99_ms", meters.sinks().ofProgress().p99());
         }
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());

@@ -1,10 +1,13 @@
 package io.freshet.bench.drive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.verify.Bag;
 import io.freshet.bench.verify.Sample;
 import io.freshet.bench.wire.Endpoint;
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,11 +26,10 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
-/**
- * Sinks on Lumen's views, and readers of their targets' progress. Every commit of a view's sources is timed until a reader sees a frontier
- * that holds it. A sink stores no frontier that changes no row, so that overstates the wait for a view that seldom changes.
- */
+/** Sinks on Lumen's views, readers of their targets' progress, and subscribers that tell which steps of the views changed rows. */
 public final class Sinks implements AutoCloseable {
     /**
      * How many sinks to run, and into what.
@@ -80,6 +82,11 @@ public final class Sinks implements AutoCloseable {
                 sql.execute("CREATE SINK %1$s FROM %1$s INTO %2$s '%1$s', key (%3$s))"
                         .formatted(view, target, family.key()));
             }
+            Connection subscriber = gateways.connect(number);
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("sink-view")
+                    .start(run.supervisor().watched(() -> watchView(view, subscriber)));
         }
         if (!tables.isEmpty()) {
             Thread.ofPlatform()
@@ -121,6 +128,34 @@ public final class Sinks implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+    }
+
+    private void watchView(String view, Connection connection) {
+        try (connection;
+                Statement sql = connection.createStatement()) {
+            sql.execute("SET freshet.progress_interval = 0");
+            CopyOut lines = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SUBSCRIBE " + view + ") TO STDOUT");
+            Frontier last = null;
+            for (boolean hasRows = false; !isClosed; ) {
+                String[] fields = new String(Check.notNull(lines.readFromCopy(), "a line"), UTF_8).split("\t", 3);
+                boolean closes = fields[1].equals("0");
+                if (closes) {
+                    Frontier frontier = Frontier.parse(fields[0]);
+                    if (hasRows && last != null) {
+                        run.meters().sinks().changed(view, last, frontier);
+                    }
+                    last = frontier;
+                }
+                hasRows = !closes;
+            }
+        } catch (SQLException e) {
+            if (!isClosed) {
+                throw BenchException.of(e);
+            }
+        }
     }
 
     private void watchTables() {
@@ -173,8 +208,8 @@ public final class Sinks implements AutoCloseable {
             Frontier before = reached.put(view, frontier);
             if (before != null && !frontier.covers(before)) {
                 run.findings().wrong("the sink of " + view + " went from " + before + " to " + frontier);
-            } else if (before != null) {
-                run.meters().sinkReached(before, frontier, Clock.now());
+            } else if (before != null && !before.equals(frontier)) {
+                run.meters().sinks().stored(view, before, frontier, Clock.now());
             }
         }
     }

@@ -22,7 +22,7 @@ public final class Meters {
     private static final long MOST_TIMED_AT_ONCE = 10_000;
     private static final long STALLED_NANOS = 2 * Clock.SECOND;
 
-    private final Histogram sinks = new Histogram(Percentiles.DIGITS);
+    private final SinkFreshness sinks = new SinkFreshness(this);
     private final Window window = new Window();
     private final Latency commits = new Latency(window);
     private final Latency sendDelay = new Latency(window);
@@ -107,17 +107,8 @@ public final class Meters {
                 .toList();
     }
 
-    /** Times the commits that a sink's target has just come to show. */
-    public void sinkReached(Frontier previous, Frontier frontier, long now) {
-        synchronized (sinks) {
-            time(previous, frontier, now, 1, sinks);
-        }
-    }
-
-    public Percentiles sinkFreshness() {
-        synchronized (sinks) {
-            return Percentiles.of(sinks);
-        }
+    public SinkFreshness sinks() {
+        return sinks;
     }
 
     /** Times a subscriber that is back from a failed gateway. These are reported apart. */

@@ -183,7 +183,8 @@ final class BenchCommand extends LumenCommand {
         require(length.isPositive(), "--seconds must be at least 1");
         require(warmUp >= 0, "--warm-up can't be negative");
         require(!lag.isNegative(), "--replay-lag can't be negative");
-        Sinks.Plan sinkPlan = sinks.open(workload == Workload.LUMEN && copies == 1 && on == null);
+        Sinks.Plan sinkPlan =
+                sinks.open(workload == Workload.LUMEN && scenario == Scenario.STEADY && copies == 1 && on == null);
         return IntStream.rangeClosed(1, copies)
                 .filter(number -> onlyCopy == null || onlyCopy == number)
                 .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))

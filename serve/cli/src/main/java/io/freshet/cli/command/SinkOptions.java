@@ -32,7 +32,9 @@ final class SinkOptions implements AutoCloseable {
         if (count == 0) {
             return Sinks.Plan.NONE;
         }
-        require(isPlainLumen, "--sinks needs one copy of the lumen workload, on a cluster of the benchmark's own");
+        require(
+                isPlainLumen,
+                "--sinks needs the steady scenario and one copy of the lumen workload, on a cluster of the benchmark's own");
         try {
             server = PostgresServer.start("fsync = on", "full_page_writes = on", "max_connections = 400");
         } catch (IllegalStateException e) {
