@@ -1,0 +1,43 @@
+# Sinks keep their state in their targets
+
+**Problem.** Services want a view pushed into PostgreSQL or Kafka, exactly once, through kills, long pauses and targets that lose commits.
+
+**Chosen** (`c2f4851c`). A sink is a subscriber on a gateway. Its frontier is in the target, in the rows' transaction, so there is one way to recover:
+claim, read the frontier, go on. The lease only saves work. The options below were weighed on paper unless they have a figure.
+
+| Option | Why not |
+| --- | --- |
+| Run sinks on workers or store leaders | Both would need resuming, merging and the handover between definitions, which the mirror has. A library's threads and buffers would also share a heap with a voter. |
+| Log the leases | Nothing is safer for it, since the target fences. Only tokens must never repeat, and the series of transaction ids already give that. |
+| Stop reading while the target is busy | A load that outlasts the history would be followed by another, for ever. Pending changes are summed and spill instead. |
+| Count keys for PostgreSQL too | A successor must read the whole view first. With 5 million rows, Kafka's takeovers, which do, took 4.3 and 4.9 s, and PostgreSQL's 1.8 and 1.9 s. So it counts only after the index has refused a key. |
+| Rename the staged table into place | It saves one copy of the rows. But a `REPEATABLE READ` reader whose snapshot is older would see only the first pieces, and grants and triggers would be lost. |
+| `INSERT ... ON CONFLICT` | It hides a second row with a key, and rows that somebody deleted. Plain statements with exact counts show both. |
+| Store every frontier | A target that is also a source would feed itself at the rate of moments. |
+| Note how far a Kafka load came | The repair has to read the topic anyway, and that resumes a first load too. |
+| Take over any table | A mistyped name would delete somebody's rows. |
+
+**What failed.** The first version passed its tests against real servers and 16 seeds of the simulation, and had two bugs. Both were in the real targets, which the simulator replaces
+with a model, and both were found from outside within minutes (`485ae7b7`).
+
+- A repair trusted the unique index to find a repeated key. For a key that the table already has, `UPDATE ... FROM` takes any one staged row and inserts none, so the sink
+  called a wrong table current. It now compares the two counts.
+- To spare a rightful holder, a Kafka claim read the progress once before fencing, up to the high watermark. A killed holder's open transaction blocks just that, until
+  somebody fences it. The first reading now stops at the stable offset.
+
+**A wrong measure.** The benchmark first timed every commit until the target's stored frontier held it, on the guess that Lumen's views change in nearly every step.
+That gave a median of 47 ms and a p99 of 382 ms (434 ms with half the sinks in Kafka). But a commit that changes no row waits for the view's next change. The benchmark now
+times the steps that change rows, as it does for subscribers, and keeps the other figure as `sink_progress_p99_ms`.
+
+**Figures.** Single runs on 32 cores that ran nothing else.
+
+| `6ac6dbb3`, Lumen for 30 s | no sinks | 10 tables | 5 tables, 5 topics |
+| --- | --- | --- | --- |
+| Subscribers' p99 | 76.5 ms | 70.8 ms | 71.8 ms |
+| Gateways' cores | 4.62 | 4.62 | 4.78 |
+
+| 5 million rows | `COPY`, no index | `COPY`, keyed | first load |
+| --- | --- | --- | --- |
+| `6ac6dbb3`: binary `COPY`, encoded on four threads | 7.3 s | 11.1 s | 18.7 s, and 16.1 s into Kafka |
+
+The server writes each row twice and then builds the index, so a staged load can't be as quick as one `COPY`. Staging through several connections was not tried.
