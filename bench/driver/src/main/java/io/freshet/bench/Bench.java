@@ -92,13 +92,16 @@ public final class Bench {
             }
             lagReplicas();
             sinks.start(gateways);
+            OtherCopies others = others(lumen);
+            others.recordBorrowed(history);
             lumen.start(random, options.length(), out);
             timeline = new Timeline(lumen.run(), cluster, out);
             try (timeline) {
                 measure(lumen, timeline);
+                others.recordBorrowed(history);
                 sinks.finish(lumen.run().meters().heads(), CATCH_UP_LIMIT);
                 finish(lumen);
-                others(lumen).recordBorrowed(history);
+                others.recordBorrowed(history);
             }
         }
         beforeRecomputing.run();

@@ -16,6 +16,7 @@ public final class OtherCopies {
     private final Gateways gateways;
     private final Supervisor supervisor;
     private final Copy copy;
+    private long recordedUpTo;
 
     public OtherCopies(Gateways gateways, Supervisor supervisor, Copy copy) {
         this.gateways = gateways;
@@ -40,7 +41,7 @@ public final class OtherCopies {
         }
     }
 
-    /** Adds the rows that this copy's views read from the next one to the history. Only that one's log has them. */
+    /** Adds the rows that this copy's views read from the next one to the history. Only that one's log has them, and not for long, so call it between the stages of a run. */
     public void recordBorrowed(History history) throws SQLException {
         if (copy.isAlone()) {
             return;
@@ -49,7 +50,7 @@ public final class OtherCopies {
         try (Connection connection = gateways.pick(0).connect();
                 Statement sql = connection.createStatement()) {
             long head = number(sql, "SELECT head FROM freshet.sources WHERE name = '" + source + "'");
-            for (long after = 0; after < head; after += POSITIONS_PER_QUERY) {
+            for (long after = recordedUpTo; after < head; after += POSITIONS_PER_QUERY) {
                 try (ResultSet change = sql.executeQuery(
                         "SELECT position, old_row, new_row FROM freshet.changes('%s', %d, %d) WHERE table_name = '%s'"
                                 .formatted(
@@ -65,6 +66,7 @@ public final class OtherCopies {
                     }
                 }
             }
+            recordedUpTo = head;
         }
     }
 
