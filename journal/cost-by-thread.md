@@ -27,10 +27,10 @@ The columns at 40,000 are of 8 s, after 70 s of load. The last lacks the rest be
 | A store changes a count with one lookup, and compacts a page in its own array | `b7f917b0` | Compacting had been a fifth of what a store allocated. With the next row, the stores' collectors went from 0.21 cores to under 0.11. |
 | History moves to files after 3 s | `8db82ad7` | The stores peaked at 2.4 GB in place of 3.5 after 80 s of load. They had gone on growing until each held 512 MB of it. |
 | A request loop is added at 85% for two periods, and given up by a mean over 5 s | `be1055ad` | Commit loops woke 1,700 times a second, from 2,700 to 3,300. Readers that wait for each answer count double, and so get loops sooner than before. |
-| A replica gathers 50 ms of log for each write; checkpoints rest when the log grows very fast | `2c9b9cc1` | The first did not show: those threads mostly write checkpoints. At 116,000 a second, sources' and replicas' disk threads took 1.2 cores before the second. |
+| A replica gathers 50 ms of log for each write; checkpoints rest when the log grows very fast | `2c9b9cc1` | The first did not show: those threads mostly write checkpoints. At 116,000 a second, sources' and replicas' disk threads took 1.2 cores before the second, and 0.54 at 86,000 with it. |
 | A busy run steps every 80 ms on a crowded machine | `e3746e30` | Overloaded, delivery took 1.23 cores in place of 1.61. With the rows above, the rate went from 102,000 to 116,000. The second run was longer, and so had less to compile. |
 | A search among hashes guesses; integers and text are encoded in place | `9151156e` | Halving had been a quarter of the mirror's time for a read by key. Not measured apart. |
-| Commits' tick is 2 ms, and a gateway's heap starts bigger | `00b595f8` | See below. |
+| Commits' tick is 2 ms, and a gateway's heap starts bigger | `00b595f8` | Not shown: its one run was on a busy host, in whose four calm seconds commits' p99 was 20 to 25 ms. Before, it was 23 to 29. A gateway paused 13 or 14 times in 8 s, from 16 to 21, and takes 130 MB more. |
 
 ## History in files
 
@@ -47,6 +47,29 @@ The first version kept a file for its fifteen minutes although its views had bee
 - **Keeping a few readers in step** (`be1055ad`, taken out by `3ae82b57`). From four clients a read by key takes a gateway 0.17 to 0.21 ms, and from 256 it takes 0.05. Over half of the first is waking and sending, which one confirmation could share among all four. So
   a loop stayed away from its sockets while reads were under way, and for 120 µs after their answers. The first version never joined two readers that took turns. With that mended, four clients cost 0.22 and 0.23 ms against 0.20 and 0.21, and sixteen got 11,000 answers a second in place of 13,100. We did not find out whether they were in step.
 - **Tighter heaps.** With half the free ratio, a fifth of the reserve and eager mixed collections, one voter of `shipments` had 1,050 MB resident against its peers' 1,116 and 1,179. Those of `orders`, the replicas and the worker had no less.
+
+## Where it stands
+
+*Waited* is how long the virtual machine's cores waited for the host's during the run. Most runs of `f2cd4cad` met a busy host, so they show neither a gain nor the lack of a loss.
+
+| load | build | waited, s | cores | GiB | result |
+| --- | --- | --- | --- | --- | --- |
+| Lumen, 60 s | as in the last column above | 2 | 11.3 | 23.9 | p99 of freshness 71 ms, of commits 26, of reads 18; worst freshness 137 |
+| Lumen, 18 s | `f2cd4cad` | 702 | 12.9 | 24.1 | 344, 830 and 148 ms |
+| with TLS for clients and links, 12 s | `f2cd4cad` | 117 with the next | 13.9 | 25.3 | 97, 44 and 24 ms |
+| Chorus, 12 s | `f2cd4cad` | | 8.0 | 15.3 | 69, 16 and 12 ms |
+| half the rate, 11 s | `d112b881` | 11 | 9.1 | 23.4 | 65, 18 and 14 ms |
+| offered 120,000 a second, 35 s | as in the last column above | 8 | 20.8 | 27.1 | took 116,000, with freshness p99 835 ms and commits 10 s late |
+| the same, 20 s | `f2cd4cad` | 169 | 17.7 | 25.5 | took 86,000 |
+| `kill-all` | `d112b881` | 2 | | | 22.6 s |
+| the same | `f2cd4cad` | 241 | | | 28.4 s |
+
+In the second `kill-all` the gateways' own threads took 8 cores from the ninth second on, where they had taken 5. That may be the host, or it may be the inlining.
+
+One client alone, 3 s each on one host: a commit took 2.9 ms at `f2cd4cad` and 2.7 at `24e90e26`, and a read 1.1 and 2.3. Runs of one build differ by more than that: commits took 2.0 to 2.9 ms at `d112b881`.
+From 256 clients, `bench/serving.py` read 71,000 and 78,000 of 5 million rows a second by key, at 0.059 CPU ms each. PostgreSQL beside it read 142,000, at 0.092.
+
+`bulk-update` at a fifth of the size, with 10 GB planned, caused no full collection in any heap that `MarkingPace` watches.
 
 ## Why the targets are missed
 

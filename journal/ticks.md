@@ -110,3 +110,5 @@ On the busy host `a18427b4` took 11.9 cores at half the rate and 11.7 for Chorus
 The compilers still take 1 to 2 cores half a minute into the load, and had used 310 CPU-seconds by 40 s. Less inlining for voters is the next thing to try.
 
 One client alone, by `pgbench`: a commit took 2.3 ms at `0f533f9c` and 2.6 at `24e90e26`, and a read 0.7 and 0.8.
+
+[Later work](cost-by-thread.md) has newer figures.
