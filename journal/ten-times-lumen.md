@@ -15,3 +15,44 @@ The first try at ten copies ended with a controller that kept changing leaders. 
 6. A billion rows, with standbys and default settings. They don't fit on one machine. Its 30 sources and 6,000 views also try the mended controller.
 
 Three copies showed that relays of two cores held the driver back, and that workers need machines with room to spare when a zone goes. So question 2 is tried again, with both.
+
+## The runs
+
+One of each, in order, in 564 core-hours. [The manual](../docs/clusters.md#measured) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**
+
+| run | what it showed |
+| --- | --- |
+| One copy | 9.9 cores, and about 400,000 packets a second. A machine's tunnel carries half that, so packets and not cores set the number of gateways. |
+| Ten copies on 139 machines | Failed: the controller went through 47 terms. Each new leader stalled for a second while it encoded the catalog for each of 48 gateways. Drawing shards was slow, and every gateway sampled the cluster each second. The drivers' clients then all reconnected at once. |
+| Three copies | One slow relay held two copies to 25,000 commits a second. When a zone was cut off, leaders and leases moved in 1.5 s. Then 17 standbys were rebuilt at once on four machines, and freshness reached 12.4 s. Clients of the lost gateways took 43 s. 315 answers were right. |
+| 200 workers | A run that lives in one process works apart from its replicas and stores. |
+| A billion rows | The controller kept its leader through the load. The answers could not be recomputed: the driver asked for the next copy's rows after the log had dropped them. It now fetches them early too, which was tried only on two tiny copies. |
+| Ten copies again | They ran. Gateways used 55.4 cores, workers 29.4, sources 18.3, stores 10.5, replicas 5.2 and the controller 0.9, in 291 GiB. About 10 cores went into forwarding. Gateways' tunnels were 70 to 78% busy. |
+
+The last run does not show that the driver was not the limit. Relays' round trips had a p99 of 65 to 638 ms, reads queued for seconds in two copies, and one copy began with 50 s of commits
+to catch up on. After the machines were lost the p50 stayed at 160 to 205 ms. At about 395 s we raised `source.retention_seconds` to 3,600 and restarted one replica for each copy, to keep the rows for recomputing.
+In these runs a gateway gave up on a silent owner after 0.6 s. The present 0.25 s has not run at this size.
+
+1,000 workers under heavy views were not run. What each change gained was not measured by itself.
+
+## Decisions
+
+- **Relays, and not several drivers for a copy.** One process keeps the only clock and the history, and other machines hold the sockets. The price is the relay's round trip in every figure, so the report gives it.
+- **Owners go by shard, and not by a hash of the view's name.** A store's updates for an owner then travel together. Big answers and views with many clients are still mirrored where they are asked for.
+- **A view's shard depends on its name and its sources.** That is safe because a tombstone only matters to a view over the same sources.
+- **Each circle logs moments of its own**, and not one entry that says which sources belong together. No format changed, but ten copies log about 250 moments a second.
+
+## Wrong guesses
+
+- *Sending the catalog in pieces is enough for the controller.* Encoding it was the cost.
+- *Two cores are enough for a relay.*
+- *Slow commits are the sources' doing.* They answered in 30 ms. The wait was in the driver.
+- *Gateways batch commits.* With 48 gateways and 30 sources nearly every commit went alone.
+
+## What to look at next
+
+None of these has been profiled.
+
+- `MomentLog.lastAt` scans the log for each subscriber that resumes. That may be what stalls the controller after a zone returns.
+- A lost gateway's clients seem to time out on overloaded gateways in turn, and then wait 15 s on a dead one. A stall in forwarding is not ruled out.
+- Gateways use nearly half of all cores. On machines that carry more packets, fewer of them would batch better.
