@@ -46,3 +46,18 @@ passed at scale 0.1. The rest was time:
 | both replicas 30 s late, then current | 12.8 s to catch up | the same | 1.2 s |
 | the same | other sources' writers waited 4.3 s, their views 8.9 s | the burst of frontiers swamped the gateways | 305 ms and 204 ms |
 | a source's leader cut off | writers waited 1.7 s | the new leader ran all resent writes at once, in cold code, after a 500 ms timeout | 0.5 to 0.8 s with 350 ms, and once 1.007 s |
+
+## Judging sinks
+
+A trial of their own would have tried sinks only under its own faults, and compared them only at the end. So they stand through a whole run, and a
+target's reader hands the usual judge each frontier with its rows. Every fault then tries them. The price is small views of whole numbers, so two probes add big loads and awkward values.
+
+| Found by | Bug |
+| --- | --- |
+| The first kill of a holder | A Kafka sink stood still for over two minutes. Its successor read the progress topic to its end before it fenced the dead holder, whose open transaction hid that end. |
+| `sink-tables`, in its 27th round | A repair kept one row of a repeated key, and said that it was current. It relied on the unique index, which an `UPDATE` from two staged rows never meets. |
+
+The first guess at the second was that a replaced view had been resumed at a frontier which both definitions had published. The log showed a comparison instead.
+The standing sink with a repeated key could not have found it, since nothing there forces a repair.
+
+The first run of `advisory-locks` passed with no session on its third gateway: the harness guessed that port, and a failed connection is allowed under faults.
