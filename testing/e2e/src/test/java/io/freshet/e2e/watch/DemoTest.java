@@ -14,6 +14,7 @@ import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresPrograms;
+import io.freshet.servers.PostgresServer;
 import io.freshet.testkit.Tool;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -159,7 +160,18 @@ class DemoTest {
     }
 
     @Test
-    void everyMetricThatIsNamedAnywhereIsServed() throws IOException {
+    void everyMetricThatIsNamedAnywhereIsServed() throws Exception {
+        try (PostgresServer target = PostgresServer.start()) {
+            psql("CREATE MATERIALIZED VIEW sunk AS SELECT count(*) AS n FROM shipments.depots");
+            psql("CREATE SINK measured FROM sunk INTO POSTGRES (url '%s', table 'sunk', key (n))"
+                    .formatted(target.url("postgres")));
+            assertMetricsAreServed();
+        } finally {
+            psql("DROP MATERIALIZED VIEW IF EXISTS sunk CASCADE");
+        }
+    }
+
+    private void assertMetricsAreServed() throws IOException {
         Set<String> missing = Metrics.named();
         // Some come only after a while, such as a hot key.
         Poll.until(
