@@ -33,7 +33,7 @@ A bulk load goes to the history at 50,000 rows a second. Neither changes what th
 Moving gains about 0.3 s, and gives workers 14 to 15 cores in place of 12 to 14. Pinning gains no more, and could hold a thread beside another program's. The earlier trial of moving had no
 claims between processes, which `CoreClaims` keeps as locks on a file's bytes, so that a killed worker's lapse. Unlike the trial, it leaves a thread where it is if that core is unclaimed.
 
-**A standby leaves off.** In two of eight `COPY`s the input came 0.15 to 0.25 s late, so standbys took their holders for stuck, and released the step. The first time they computed all of it beside the holders: 2.77 s.
+**A standby leaves off.** In two of those eight `COPY`s the input came 0.15 to 0.25 s late, so standbys took their holders for stuck, and released the step. The first time they computed all of it beside the holders: 2.77 s.
 A standby now asks before each pass, and the second time cost 2.16. Its lingering also resumes after a pause of the stores, which used to end it.
 
 **Room to collect.** G1 gives the young generation only what is free, less a tenth of the heap, and workers kept as little as a twentieth free. A first `COPY` took 18 collections of 140 MB and 440 ms, where a
@@ -64,6 +64,28 @@ The dataflows alone, at 0.4 of the size on 8 slices, in CPU-seconds. One run eac
 | threads wait for the compiler (`-BackgroundCompilation`) | 28 | 6.1 | 2.5 |
 
 None was kept. The last is the only clear gain, and would stop a loop for as long as a method takes to compile.
+
+## Figures
+
+Full Lumen on 32 virtual cores, with trace lines added. Each cell is one run. Most of the last column met a busy host, which took 5 to 8 cores away during the big steps, so **it doesn't show what moving
+threads and the room to collect gain together**. Nor does it rule out that moving harms on such a host: without it, a busy one gave [3.9 to 5.7 s](free-passes.md#figures).
+
+| | target | with the driver's and the standby's changes | `f26c3bd4`, with all |
+| --- | --- | --- | --- |
+| a cluster's first `COPY` | 2 s | 2.8 | 5.7, its cores waiting 615 s for the host's |
+| the `DELETE` after it | 2 s | 2.3 | 4.9, likewise |
+| a worker's young collections in that `COPY`'s first 2 s | | 17 and 18 | 5 and 10 |
+| `UPDATE`, as a cluster's sixth big step | 3 s | 2.1 | |
+| `three-failures`: from the lag's end until sampled views have the leap | 3 s | 2.3 | |
+| ... the views over `orders` alone | 400 ms | 872 | 687, waiting 342 s |
+| 200 workers: p99 and worst; cores without the driver | 100, 500 ms | 173, 422; 15.3, on untouched memory, waiting 47 s | 124, 197; 14.7, waiting 75 s |
+| the fill, on touched memory | 10 s | 16.6, 18.1 | 17.2, 21.2 |
+| `bench-scale-out` as threads, thousands a second on 2 and 16 cores | 7 times | 46, 295 | 318 on 16, with a calm host |
+
+The views over `orders` were worst as the partition began. It takes a gateway that owns some of them, and the others waited 0.6 s for a silent owner. They now wait 0.25. We first blamed
+the handing of leases to a cold worker, but a trace had none at that time.
+
+A fill's first rows reach the slices after 5.8 s, which go on cold code: binding 600 views, placing them and planning them. Computing takes 9 s more, 2.1 of them in pauses, and the standbys' copies 3.
 
 ## Not built
 

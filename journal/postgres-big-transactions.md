@@ -78,3 +78,5 @@ The first try paused for 30 ms whenever a read had waited. **It took 41 s instea
 | `PartPace`, at a load of 150 | 12.8 | about 2 | 7.8 | 2.3 |
 
 In that run the draft was the limit, with 72% logged at the commit. It may now have 1 MB waiting instead of 256 kB, and old rows in memory are prefetched on the loop instead of looked up by helpers. Neither was timed by itself.
+
+At `f26c3bd4`, in one run on a quiet machine, the `UPDATE` took 12.1 s and showed 4.0 s later, within the 5 s. The other table was 2.1 s stale before the commit and 4.1 s at worst, so its 2 s are still missed.
