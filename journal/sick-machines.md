@@ -65,3 +65,21 @@ The sender doubles its wait at each loss, so a stall can be as long as the troub
 
 Capping the wait on clients' sockets was tried, with the script, in `dc6c2021`, and taken out. The kernel counts tries, so it gives a connection up after half a minute and not 15, and a client that only
 listens never finds out. `TCP_USER_TIMEOUT` would mend that, but would also end a client that has merely stopped reading. Links between nodes have keep-alives at both ends, and keep the cap.
+
+## At full load
+
+Full Lumen on 32 cores, one run each. Every leader moved, and no sampled answer was wrong.
+
+| fault | commit | worst freshness | also |
+| --- | --- | --- | --- |
+| Disk | `1cae6398` | 1,097 ms | Commits took hundreds of milliseconds for 11 s, probably on the heirs' cold code. Staying was not tried at this size. |
+| Loss | `1cae6398` | 780 ms | |
+| CPU | `1cae6398` | 2,585 ms | |
+| CPU, with the earlier warning | `f0b0cb13` | 1,468 ms | Leaders moved in 0.7 to 1.2 s. A commit waited 1.4 s. |
+
+The first three shared a run with a busy host and `status` every 2 s, so the last row's gain is not all the change's.
+
+## A gateway's crowd
+
+`node-loss` reached 1,233 ms at `1cae6398`, when the gateway was killed. In a smaller trial the survivor's client loops spent 2 s on 6,000 logins and plans, about 0.6 ms each,
+while its own subscribers waited on the same loops. `Arrivals` now lets them in four at a time. Its gain has not been measured: one trial of a looser pace, on a crowded machine, was worse (7.7 s against 2.1, moved subscribers included).
