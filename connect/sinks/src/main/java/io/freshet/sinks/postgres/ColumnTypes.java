@@ -17,15 +17,14 @@ final class ColumnTypes {
         return isKeptAsText(type) ? (type.isArray() ? "text[]" : "text") : type.toString();
     }
 
-    /** Whether its text means the same only in the database that it came from. */
+    /** Whether Freshet has only its text, or that means the same only in the database that it came from. */
     static boolean isKeptAsText(SqlType type) {
         SqlType scalar = type.scalar();
         return scalar.kind() == TypeKind.UNKNOWN
                 || scalar.kind() == TypeKind.CITEXT
                 || scalar.kind() == TypeKind.ACLITEM
                 || scalar.toString().startsWith("reg")
-                || (scalar.detail() instanceof TypeDetail.Named named
-                        && !named.schema().equals("pg_catalog"))
+                || scalar.detail() instanceof TypeDetail.Named
                 || !scalar.currency().equals(TypeDetail.Currency.C);
     }
 
