@@ -22,3 +22,12 @@ To make the commit wait for the release would have cost every such commit a trip
 
 A read of a table gave up once its source had been in no moment for 5 s, though the manual and P23 say that it waits under `freshet.min_frontier`.
 It now does, unless the source has stopped for an operator. The output of the original failure is lost, so this is its likely cause, and not a proved one.
+
+## An empty file that was missing after a loss of power
+
+In one later run of `power-loss-after-a-spill-loses-the-source`, on ext4 without a journal, one voter found a checkpoint's empty `.log` damaged or missing,
+though it and its folder are synced. No row was lost. The node's log was not kept, and the failure has not been reproduced.
+A checkpoint now opens without a file that its manifest knows to be empty.
+
+Why it was missing is not known. The kernel may skip an inode that it has begun to write back. But that file sorts early, so it may also be the first to be missed of a
+checkpoint whose other files are gone too, harmlessly if that was just replaced. The script looks only for a missing `.log`, so it would not show this now, unless rows were lost.

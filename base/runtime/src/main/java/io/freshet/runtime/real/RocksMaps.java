@@ -204,7 +204,10 @@ final class RocksMaps {
     /** Returns false if the file is damaged or missing. A checkpoint that is replaced loses its files at any instant. */
     private static boolean adopt(SavedFile saved, Path file, Path own) throws IOException {
         try {
-            if (isTable(saved.name())) {
+            if (saved.size() == 0 && Files.notExists(file)) {
+                // The manifest says all that there is to know of an empty file.
+                Files.createFile(own);
+            } else if (isTable(saved.name())) {
                 Files.createLink(own, file);
             } else {
                 Files.copy(file, own);

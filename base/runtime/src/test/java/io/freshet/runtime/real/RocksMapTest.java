@@ -96,7 +96,12 @@ class RocksMapTest {
                 }
             }
             Files.delete(file);
-            assertThat(disk.openMap(SAVED, files)).isNull();
+            DiskMap without = disk.openMap(SAVED, files);
+            if (sound.length == 0) {
+                assertThat(valuesOf(without.snapshot())).hasSize(ENTRIES).containsOnly("second");
+            } else {
+                assertThat(without).isNull();
+            }
             Files.write(file, sound);
         }
         assertThat(refused).isGreaterThan(files.size());
