@@ -69,12 +69,12 @@ final class CheckpointFiles {
                 done);
     }
 
-    /** The result is null if the file is gone or cut short. */
+    /** The result is null if the file is gone or cut short. An empty one needn't exist. */
     void read(long id, FilePart part, Consumer<byte @Nullable []> done) {
         env.<byte @Nullable []>offload(
                 () -> {
                     if (!disk.exists(pathOf(id, part))) {
-                        return null;
+                        return part.length() == 0 ? new byte[0] : null;
                     }
                     try (DiskFile file = disk.open(pathOf(id, part))) {
                         byte[] bytes = file.read(part.offset(), part.length());
