@@ -47,9 +47,9 @@ run checked 600 views, 300 reads and 1,200 subscribers' sums, with no wrong answ
 
 ## Other loads
 
-![Freshness against load](../docs/figures/freshness.svg)
+![Freshness against load](figures/freshness.svg)
 
-`bench/driver/plot.py docs/figures/load.jsonl` draws it, with the median run above. Each row below is one run.
+`bench/driver/plot.py journal/figures/load.jsonl` draws it, with the median run above. Each row below is one run.
 
 | options | commits a second | freshness p50, p99, worst, ms | commit p99, ms | cores | steal |
 | --- | --- | --- | --- | --- | --- |

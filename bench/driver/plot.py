@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws freshness against load as SVG, from the JSON lines that `freshet bench --json` prints.
 
-Usage: bench/driver/plot.py docs/figures/load.jsonl > docs/figures/freshness.svg
+Usage: bench/driver/plot.py journal/figures/load.jsonl > journal/figures/freshness.svg
 """
 
 import fileinput

@@ -1,6 +1,6 @@
 """One transaction that is too big for the disks stops the source's voters, and is not refused.
 
-Promise: docs/limits.md: the limit of "a transaction's writes" is "the disk". "Past a limit the error is 54000, unless another is named.
+Promise: docs/reference/limits.md: the limit of "a transaction's writes" is "the disk". "Past a limit the error is 54000, unless another is named.
 Nothing is half done, and the session goes on." "While most of a source's disks are nearly full, writes get 53100."
 Steps: each voter gets a file system of 450 MB, of which 256 MB are the default reserve. (Mounting them needs root.) One UPDATE grows a
 small table by 640 MB that can't be compressed.

@@ -1,6 +1,6 @@
 """Loading a SQL dump in one transaction (psql -1) kills the gateway.
 
-Promise 7: no client or data makes a node die of memory. docs/limits.md: a transaction's writes are bounded by the disk, and it
+Promise 7: no client or data makes a node die of memory. docs/reference/limits.md: a transaction's writes are bounded by the disk, and it
 "keeps up to 32 MB of its statements in the gateway".
 
 Steps: BEGIN, and up to 1,000 INSERTs of 600 rows, each row with a literal of 2 kB.

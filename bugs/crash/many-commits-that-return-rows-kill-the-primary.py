@@ -1,6 +1,6 @@
 """A few hundred commits that each return 250 kB, gathered into one batch, end the source's primary.
 
-Promise: docs/limits.md: clients share budgets "so that many at once can't exhaust a node"; what is too big is refused with an error.
+Promise: docs/reference/limits.md: clients share budgets "so that many at once can't exhaust a node"; what is too big is refused with an error.
 Steps, with default settings: 400 sessions each run a one-row UPDATE ... RETURNING a text of 250 kB, while both followers stall for
 a quarter of a second (less than the failure timeout), as on a slow sync. Up to five rounds.
 Expected: the commits succeed or are refused, and every node stays up.

@@ -1,7 +1,7 @@
 """Many small tables kill every voter and replica of their source, and it cannot start again.
 
 Promise 7: no client or data makes a node die of memory, and whatever a cluster has accepted, it can start again with.
-docs/limits.md: "Tables, views and big transactions spill to disk", and no limit on the number of tables.
+docs/reference/limits.md: "Tables, views and big transactions spill to disk", and no limit on the number of tables.
 
 Steps: 6,000 tables, as for 300 tenants of 20 each. Insert 120 kB into each, 720 MB in all. Stop and start the cluster, and read a table.
 Expected: the rows are stored, or a write is refused with 53200 or 54000. The cluster starts again.

@@ -1,7 +1,7 @@
 """Many small views kill all three voters of their store shard.
 
 Promise 7: no client or data makes a node die of memory, and whatever a cluster has accepted, it can start again with.
-docs/limits.md: "Tables, views and big transactions spill to disk". Freshet is designed for 6,000 views.
+docs/reference/limits.md: "Tables, views and big transactions spill to disk". Freshet is designed for 6,000 views.
 
 Steps: one table of 150 kB, and up to 6,000 views of it, 900 MB in all. Stop and start the cluster, and read a view.
 Expected: the views fill, or some stop and name a limit. The cluster starts again.

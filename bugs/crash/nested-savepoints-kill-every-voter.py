@@ -1,6 +1,6 @@
 """A transaction that rolls back through nested savepoints kills each of the source's voters in turn.
 
-Promise 7, "No client or data makes a node die of memory". docs/limits.md allows 10,000 savepoints, and says that big
+Promise 7, "No client or data makes a node die of memory". docs/reference/limits.md allows 10,000 savepoints, and says that big
 transactions spill.
 Steps: with a plan of 6,000 MB, load 20 MB into a table. In one transaction, 50 times set a savepoint and update every row. Roll back to each
 savepoint, the last first, as nested exception handlers do. Then read the table.

@@ -1,6 +1,6 @@
 """Twenty INSERTs of 15 MB each, sent in one pipeline, end the gateway and all its sessions.
 
-Promise: docs/limits.md: "Past a limit the error is 54000 ... and the session goes on". Each statement and each row is within its limit.
+Promise: docs/reference/limits.md: "Past a limit the error is 54000 ... and the session goes on". Each statement and each row is within its limit.
 Steps: one pipeline of twenty one-row INSERTs whose text is spelt out as a literal. The gateway has a heap of 3 GB; one of a few hundred
 megabytes refuses the pipeline instead.
 Expected: the rows are inserted, or the pipeline is refused with 54000 or 53200.

@@ -1,6 +1,6 @@
 """A read-only transaction that reads a table after a big change to it kills both replicas.
 
-Promise 7, "No client or data makes a node die of memory". docs/clients.md: anything in BEGIN READ ONLY sees one real moment.
+Promise 7, "No client or data makes a node die of memory". docs/guides/transactions.md: anything in BEGIN READ ONLY sees one real moment.
 Steps: load 1 GB into a table, with a plan of 6,000 MB (replicas of 128 MB). One session runs BEGIN READ ONLY and reads another table.
 A second session truncates the big table. The first then counts its rows.
 Expected: the count as it was at the transaction's moment, or a clear error such as 72000 or 53200. No node dies.

@@ -1,6 +1,6 @@
 """An UPDATE that changes the primary key of many rows kills the source's voters, one after another.
 
-Promise 7: no client or data makes a node die of memory. docs/limits.md bounds a transaction's writes only by the disk.
+Promise 7: no client or data makes a node die of memory. docs/reference/limits.md bounds a transaction's writes only by the disk.
 
 Steps: load 700 MB into a table, and run UPDATE a.big SET id = id + 1000000.
 Expected: the rows get their new keys, or the statement is refused.

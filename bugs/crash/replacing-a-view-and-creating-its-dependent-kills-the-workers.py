@@ -1,6 +1,6 @@
 """One transaction that replaces a view and creates a view over it kills every worker, again and again, and stalls all views.
 
-Promise (changing-views.md: "later statements of the transaction see the new definitions"; P45, P84): no statement stops a node, and one view
+Promise (docs/guides/changing-views.md: "later statements of the transaction see the new definitions"; P45, P84): no statement stops a node, and one view
   never harms its neighbours.
 Steps, with no fault: v reads sources a and b. BEGIN; CREATE OR REPLACE v to read only a; CREATE MATERIALIZED VIEW d AS SELECT * FROM v; COMMIT.
 Expected: it commits, and d follows v.

@@ -1,6 +1,6 @@
 """A row that passes the limit of 16 MB one column at a time is kept whole, and all three capture nodes die of memory, again at every start.
 
-Promise: docs/postgres.md, "A row may take 16 MB. A value that makes it bigger ... fails only the views that read its column"; promise 7.
+Promise: docs/reference/postgres-sources.md, "A row may take 16 MB. A value that makes it bigger ... fails only the views that read its column"; promise 7.
 Steps: one row, with 12 text columns. Give each a value of 15 MB, in an UPDATE of its own, which sends the others as unchanged. The view reads only a counter.
 Expected: the view follows, and no node dies.
 Got: the limit counts only the values that were sent, so the stored row grows without bound. Every PostgreSQL source of the cluster stops.

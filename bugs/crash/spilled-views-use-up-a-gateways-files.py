@@ -1,6 +1,6 @@
 """A gateway that has many spilled views runs out of open files, and ends.
 
-Promise (docs/limits.md): connections past the limit get 53300, and views spill to disk.
+Promise (docs/reference/limits.md): connections past the limit get 53300, and views spill to disk.
 Steps: a gateway may open 1,024 files, and has little memory for views. Clients connect until they are refused, and then read 60 views.
 Expected: the refusals say "too many clients", and every view is read.
 Got: the refusals were right. Each index of each view then took a RocksDB of its own, and the gateway ended.

@@ -1,6 +1,6 @@
 """A table of twenty rows of 15 MB stops every replica that is asked to read it.
 
-Promise: docs/limits.md allows a row of 16 MiB. Promise 7: no data makes a node die.
+Promise: docs/reference/limits.md allows a row of 16 MiB. Promise 7: no data makes a node die.
 Steps: give the replicas a heap of 2 GB, as `up` does on a big machine, so that 300 MB stay in memory. Insert 20 rows of 15 MB. Read them in a
 BEGIN READ ONLY transaction. (A view's fill and a backup read the same way.)
 Expected: 20 rows, or a clear error. No node stops.

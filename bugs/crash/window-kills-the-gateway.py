@@ -1,6 +1,6 @@
 """A one-off query with a window function kills the gateway.
 
-Promise 7: no client or data makes a node die of memory. docs/limits.md gives such a query an eighth of the heap, and then 54000.
+Promise 7: no client or data makes a node die of memory. docs/reference/limits.md gives such a query an eighth of the heap, and then 54000.
 
 Steps: 200,000 short rows and one of 15 kB. Show that row's value beside every row, with first_value.
 Expected: the answer, or 54000.

@@ -1,6 +1,6 @@
 """A view with one big window partition kills every worker, and so stops the other views.
 
-Promise 7: no client or data makes a node die of memory. "One view never harms its neighbours." docs/changing-views.md says that
+Promise 7: no client or data makes a node die of memory. "One view never harms its neighbours." docs/guides/tuning-views.md says that
 a view which needs more than worker.range_memory_mb is stopped, and says so.
 
 Steps: 300,000 short rows and one of 10 kB. A view shows that row's value beside every row, with first_value, and keeps its length.

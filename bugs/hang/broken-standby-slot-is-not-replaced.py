@@ -1,6 +1,6 @@
 """After a primary's crash, a standby's slot can be useless without being invalidated. Freshet then neither goes on nor takes a new snapshot.
 
-Promise: docs/postgres.md, "The primary or the standby restarts: Decoding goes on where it stopped", and a lost slot costs "a new snapshot".
+Promise: docs/operations/postgres-failover.md, "The primary or the standby restarts: Decoding goes on where it stopped", and a lost slot costs "a new snapshot".
 Steps: the standby is down while the primary crashes, which forgets the standby's feedback. A transaction makes, fills and drops a table,
   and pg_class is vacuumed. The standby comes back. (A rewrite by ALTER TABLE and ordinary pruning, in the 5 s before it reconnects, did the same.)
 Expected: the view follows, after a new snapshot if need be.

@@ -1,6 +1,6 @@
 """A voter of the controller that is replaced by someone with an old cluster file is taken in by the other two.
 
-Promise: P45, P65. docs/clusters.md lets a machine have any copy of the file.
+Promise: P45, P65. docs/operations/clusters.md lets a machine have any copy of the file.
 Steps: three machines run the controller with `freshet node`. controller-3 is lost while the other two restart, so they have no leader, and it is replaced on
 a fourth machine. All three are killed as soon as they have met, before the move is in their logs, and the fourth machine is lost. The two start on their
 first cluster files. The third machine is back with an empty folder and the first file, and `replace` is run there.

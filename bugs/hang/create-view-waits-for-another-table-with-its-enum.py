@@ -1,6 +1,6 @@
 """CREATE VIEW waits for as long as the standby is down, because a table that it doesn't read has gained a column. The two tables share an enum type.
 
-Promise: P26, docs/postgres.md (it waits only for a change to the names that it goes by), and the release, in which it returned at once.
+Promise: P26, docs/guides/postgres.md (it waits only for a change to the names that it goes by), and the release, in which it returned at once.
 Steps: t and u each have a column of one enum. Stop the standby. ALTER TABLE u ADD note. CREATE MATERIALIZED VIEW AS SELECT id FROM shop.t.
 Expected: it returns. Got: 57014 after its 15 s.
 Cause: FollowedNames.tablesOf adds every table that has the enum, and hasAltered compares all their names and columns, where only the labels matter.

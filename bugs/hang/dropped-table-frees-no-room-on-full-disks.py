@@ -1,6 +1,6 @@
 """A source whose disks have filled refuses writes for good, even after its only big table is dropped.
 
-Promise: P45 and P57, and docs/limits.md: on nearly full disks DROP TABLE still works, which is the way to make room.
+Promise: P45 and P57, and docs/reference/limits.md: on nearly full disks DROP TABLE still works, which is the way to make room.
 Steps: each voter gets a file system of 450 MB (mounting needs root), and a heap that holds the table. Insert until 53100, wait 35 s, and drop the table.
 Expected: within 75 s the room is free, and a write succeeds.
 Got: 53100 for as long as it is tried. Checkpointer.startIfDue takes no checkpoint while free < 2 * the LAST checkpoint's size, though the next would be

@@ -1,6 +1,6 @@
 """After a restart, two groups must not fight for ever over a view that once left one of them.
 
-Promise: a view is `settled` once it and its standby are built (docs/clients.md). Merges and moves wait for that in every group.
+Promise: a view is `settled` once it and its standby are built (docs/guides/transactions.md). Merges and moves wait for that in every group.
 Steps: `plain` and `pairs` share a group. One write makes the join of `pairs` give 1.8 million rows, so it gets a group of
 its own. The rows are deleted again, and everything settles. Then the cluster is restarted, and left idle.
 Expected: each view's lease stays where it is.

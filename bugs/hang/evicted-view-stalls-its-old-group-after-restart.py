@@ -1,7 +1,7 @@
 """A view that was moved out of its group for an exploding join must stay out after a restart.
 
 Promise: one view never harms its neighbours; past worker.join_rows "the views that need the join leave their
-group" (docs/changing-views.md).
+group" (docs/guides/tuning-views.md).
 Steps: `plain` and `pairs` share a group. A write makes the join of `pairs` give 4e10 rows, so it is moved out, and `plain`
 stays fresh. Then the cluster is restarted. Losing the group's holder and standby together does the same.
 Expected: `plain`, a count of 200,000 rows, is current again within seconds.

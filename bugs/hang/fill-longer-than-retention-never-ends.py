@@ -1,7 +1,7 @@
 """A view whose fill takes longer than the replicas keep their log must still catch up.
 
 Promises: a view whose frontier is older than the retained log is recomputed; "a view that is alone and within
-these limits is never stopped, however slow it is" (docs/changing-views.md).
+these limits is never stopped, however slow it is" (docs/guides/changing-views.md).
 Steps: source.retention_seconds is 2 here, to stand for the default of 15 minutes and a table of some hundred million rows. A view
 takes tens of seconds to fill, while a writer changes a row that costs the view nothing.
 Expected: the view is filled once, and is current soon after.

@@ -1,6 +1,6 @@
 """While an application keeps making and dropping a work table, or truncating one, the views over all other tables of the source stand still.
 
-Promise (P69, P37; postgres.md): after DDL "all other views go on", and views trail their sources by at most 2 s.
+Promise (P69, P37; docs/guides/postgres.md): after DDL "all other views go on", and views trail their sources by at most 2 s.
 Steps: all tables are published. One gets 50 rows a second, and has a view. For 15 s a job runs DROP TABLE work; CREATE TABLE work, without a pause
   (MODE=truncate: TRUNCATE work). No view reads that table.
 Expected: the view stays within 2 s. Got: it stands still for the whole time.

@@ -1,6 +1,6 @@
 """A cluster starts again after a `drain` that was interrupted.
 
-Promise: docs/clusters.md: `apply` and `drain` "can be interrupted and run again. They work on a cluster made by `up` too."
+Promise: docs/operations/clusters.md: `apply` and `drain` "can be interrupted and run again. They work on a cluster made by `up` too."
 Promise 7: whatever a cluster has accepted, it can start again with.
 Steps: `up`; `drain gateway-2`; Ctrl-C while it waits; the controller finishes the drain by itself; `down`; `up`.
 Expected: the cluster starts, without gateway-2.

@@ -1,6 +1,6 @@
 """One PL/pgSQL job with an exception block for each row stalls a source for ever, though its table is not published.
 
-Promise (postgres.md): Freshet follows "a transaction of any size".
+Promise (docs/reference/postgres-sources.md): Freshet follows "a transaction of any size".
 Steps: insert 300,000 rows into a table outside the publication, each under its own EXCEPTION clause. That takes a few seconds. Then insert a published row.
 Expected: the view gets the row. PostgreSQL 18's own subscription, which streams, has it after 2 s.
 Got: since streaming was turned off, the server spills each subtransaction to a file, and is silent for a minute or more as it does. After 15 s Freshet ends the

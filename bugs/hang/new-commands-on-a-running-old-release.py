@@ -1,6 +1,6 @@
 """The new release's commands don't notice that the running nodes are of the release before: they hang, crash nodes, or report what they have not done.
 
-Promise: P87; P45 ("No fault stops another node"); docs/install.md, "Upgrading", whose first step is a backup of the running old cluster. In a checkout,
+Promise: P87; P45 ("No fault stops another node"); docs/operations/upgrading.md, "Upgrading", whose first step is a backup of the running old cluster. In a checkout,
 `git pull` makes ./freshet the new release.
 Steps: start a cluster with 6086a119. With the new ./freshet, run backup, up, restart and restore.
 Expected: each works, or exits with one line that says that the cluster is of another release, and changes nothing.

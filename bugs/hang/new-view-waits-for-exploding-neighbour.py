@@ -1,7 +1,7 @@
 """A new view must not wait for a join that explodes in another new view, least of all once that view is dropped.
 
 Promises: one view never harms its neighbours; past worker.join_rows "the views that need the join leave their
-group ... The others finish the step" (docs/changing-views.md).
+group ... The others finish the step" (docs/guides/changing-views.md).
 Steps: a script makes two views: a count of 200,000 rows, and a join that gives 4e10 rows by mistake. The mistake is noticed,
 and that view is dropped.
 Expected: the count can be read within seconds, at the latest after the DROP.

@@ -1,6 +1,6 @@
 """A capture node that is paused while it reads rows that entered a row filter keeps its lock in PostgreSQL, and so stops that table's writers.
 
-Promise (P70; postgres.md): a dead, paused or cut-off Freshet delays an upstream commit by 150 ms at most.
+Promise (P70; docs/guides/postgres.md): a dead, paused or cut-off Freshet delays an upstream commit by 150 ms at most.
 Steps: a table is published with a row filter. An UPDATE brings rows with TOAST values into it, and the decoding node is paused while it reads them.
   Another node takes over and catches up. Then the application runs ALTER TABLE ... ADD, and a one-row UPDATE.
 Expected: both return at once. Got: both wait for as long as the node is paused, also past the 60 s limit of copies.

@@ -1,6 +1,6 @@
 """A capture node that is paused while it copies a table keeps its locks in PostgreSQL, and so stops that table's writers without limit.
 
-Promise (P70; postgres.md): a dead, paused or cut-off Freshet delays an upstream commit by 150 ms at most, once. A copy "gives way to DDL".
+Promise (P70; docs/guides/postgres.md): a dead, paused or cut-off Freshet delays an upstream commit by 150 ms at most, once. A copy "gives way to DDL".
 Steps: a table enters the publication, and the decoding node is paused while it copies it. Another node takes over, copies the table and
   is streaming. 5 s later the application runs ALTER TABLE ... ADD, and then a one-row UPDATE.
 Expected: both return at once, since Freshet has no more use for the old sessions.

@@ -1,6 +1,6 @@
 """A capture node that is paused during a snapshot keeps a transaction open in PostgreSQL, which stops CREATE INDEX CONCURRENTLY and vacuum.
 
-Promise (P70; postgres.md): a paused Freshet delays an upstream commit by 150 ms at most, and a new leader ends the sessions of the old one.
+Promise (P70; docs/guides/postgres.md): a paused Freshet delays an upstream commit by 150 ms at most, and a new leader ends the sessions of the old one.
 Steps: the leader is paused during the first snapshot. Another takes over and finishes. The application then runs CREATE INDEX CONCURRENTLY on a table
   that is not even published.
 Expected: it returns at once. Got: it waits for as long as the node is paused, also past 60 s.

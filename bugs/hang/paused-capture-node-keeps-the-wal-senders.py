@@ -1,6 +1,6 @@
 """A paused capture node keeps its WAL senders in PostgreSQL, so the next leader gets none, and the source stalls until the node resumes.
 
-Promise (P38, P67; postgres.md): four free max_wal_senders are enough.
+Promise (P38, P67; docs/guides/postgres.md): four free max_wal_senders are enough.
 Steps: a server has four free senders (SOURCES=3: PostgreSQL's default of 10, and three sources). The decoding capture node is paused. A row is written.
 Expected: another node takes over, and the view has the row within seconds.
 Got: the source stands still for all 75 s, on "number of requested standby connections exceeds max_wal_senders", and is fresh 2 s after the node resumes.

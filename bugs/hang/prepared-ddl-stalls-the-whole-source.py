@@ -1,6 +1,6 @@
 """While a prepared transaction holds a strong lock on one published table, any other COMMIT PREPARED stalls all the source's views.
 
-Promise: docs/postgres.md, the source waits only "while DDL that has committed is not yet visible". This DDL has not committed.
+Promise: docs/guides/postgres.md, the source waits only "while DDL that has committed is not yet visible". This DDL has not committed.
 Steps: with no standby, prepare a transaction that has made an index on one table. Write to another table with PREPARE TRANSACTION and COMMIT PREPARED.
 Expected: the view over the other table shows the write.
 Got: it stands still until the first transaction is resolved, and says only that "changes are being decoded".

@@ -1,6 +1,6 @@
 """With two listed standbys, a promotion stalls the source for as long as the other one answers and does not follow the new primary.
 
-Promise: docs/postgres.md, "A listed standby is promoted: It is the primary from then on, with no statement and no snapshot.
+Promise: docs/operations/postgres-failover.md, "A listed standby is promoted: It is the primary from then on, with no statement and no snapshot.
   It is decoded until a listed standby follows it."
 Steps: a primary with two standbys, both with Freshet's slot. The primary dies, and one standby is promoted. The other keeps running as it was.
   (a) The promoted one is not the one that was being decoded.

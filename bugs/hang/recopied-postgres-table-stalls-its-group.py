@@ -1,7 +1,7 @@
 """When a PostgreSQL table is copied afresh, the views over its source's other tables must go on.
 
 Promise: "that table is copied afresh. Its views wait meanwhile and are then filled again. All other views go on."
-(docs/postgres.md), and promise 5.
+(docs/guides/postgres.md), and promise 5.
 Steps: twelve views over one table and one view over another share a group. In PostgreSQL the second table's column changes
 its type. Then wait for the old definition to be dropped, views.retired_seconds (30) later, and write to the first table.
 Expected: the twelve views show the write.

@@ -1,6 +1,6 @@
 """A machine with an old cluster file joins the cluster, also after a machine whose voters were replaced has come back.
 
-Promise: P45, P65. docs/clusters.md: "A new machine needs only an agent and any copy of the file", and the agent stops a node that has left.
+Promise: P45, P65. docs/operations/clusters.md: "A new machine needs only an agent and any copy of the file", and the agent stops a node that has left.
 Steps: three agents. Machine 3 goes down, and its voters are replaced on machine 4. Then all machines are rebooted, up to four times: machine 3 comes
 back too, and machine 1 has the first cluster file, as on an old disk. Those two start 8 s before the others.
 Expected: machine 3 hears that its voters have left, and every member becomes ready.

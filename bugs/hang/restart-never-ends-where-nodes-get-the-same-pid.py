@@ -1,6 +1,6 @@
 """`freshet restart` never gets past its first nodes if each node runs in a container, where it gets the same pid at every start.
 
-Promise: P64; docs/operations.md, "To supervise nodes yourself instead": a node exits "with 100 when `restart` asks for it to be started again".
+Promise: P64; docs/operations/clusters.md, "To supervise nodes yourself instead": a node exits "with 100 when `restart` asks for it to be started again".
 Steps: run each node with `freshet node` in a pid namespace of its own, as Docker and Kubernetes do, and start it again when it exits. `freshet restart`.
 Expected: every node is restarted, and the command returns.
 Got: the first batch restarts and is ready in seconds, and the command says "Waiting for ... to start and catch up" (by the code for an hour).

@@ -1,6 +1,6 @@
 """After `restore --new-history`, views over a PostgreSQL source fill, also if a table was altered since the backup.
 
-Promise: docs/operations.md: --new-history brings back "everything". docs/postgres.md: "a restored cluster takes a new snapshot",
+Promise: docs/operations/backups.md: --new-history brings back "everything". docs/operations/backups.md: "a restored cluster takes a new snapshot",
 and a view whose table has a column of another type is planned again.
 Steps: follow two tables, with a view on each; `backup`; `down`; on PostgreSQL, change an int column of one table to bigint;
 `restore --new-history`; read both views.

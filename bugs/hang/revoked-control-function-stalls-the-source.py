@@ -1,6 +1,6 @@
 """Once its role may not call pg_control_system(), a source's views stand still from the next broken connection on.
 
-Promise (postgres.md): the function was not among what the role needs, and the manual says how a source goes on without it.
+Promise (docs/guides/postgres.md): the function was not among what the role needs, and the manual says how a source goes on without it.
 Steps: follow a primary as a role that is no superuser. Revoke EXECUTE on the function from PUBLIC, restart the server, and insert a row.
 Expected: the view gets the row. Got: it waits for a primary that "doesn't answer (permission denied ...)", while the source shows `streaming`.
 Control: CONTROL=1 revokes nothing.

@@ -1,6 +1,6 @@
 """While rows with an out-of-line value enter a publication's row filter faster than they can be looked up, the table is copied afresh, and its views don't answer.
 
-Promise: docs/postgres.md, "Row filters and column lists are kept to", and "an unchanged TOAST value: follows".
+Promise: docs/reference/postgres-sources.md, "Row filters and column lists are kept to", and "an unchanged TOAST value: follows".
 Steps: as rows-entering-a-filter-keep-a-table-copying, but 3,000 rows enter each second, 150 to a transaction, for 30 s.
   With CONTROL set, the table has REPLICA IDENTITY FULL.
 Expected: the view follows, and the table is not copied again.

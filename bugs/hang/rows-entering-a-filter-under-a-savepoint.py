@@ -1,6 +1,6 @@
 """While rows with an out-of-line value keep entering a publication's row filter under a savepoint, the table is copied again without end, and its views never answer.
 
-Promise: docs/postgres.md, "Row filters and column lists are kept to", and "an unchanged TOAST value: follows".
+Promise: docs/reference/postgres-sources.md, "Row filters and column lists are kept to", and "an unchanged TOAST value: follows".
 Steps: publish `WHERE (status = 'live')`, with `status` in the replica identity's index as PostgreSQL requires. Set 20 rows a second to 'live', each under a savepoint.
 Expected: the view follows. Or CREATE SOURCE refuses the table, and names REPLICA IDENTITY FULL.
 Got: each such UPDATE comes as an insert that lacks the value, and the row's xmin is not the transaction's, as when it has been updated again.

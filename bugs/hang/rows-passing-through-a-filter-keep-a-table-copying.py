@@ -1,6 +1,6 @@
 """While rows with an out-of-line value keep entering a publication's row filter and leaving it at once, the table is copied again without end, and its views never answer.
 
-Promise: docs/postgres.md, "Row filters and column lists are kept to", and "an unchanged TOAST value: follows".
+Promise: docs/reference/postgres-sources.md, "Row filters and column lists are kept to", and "an unchanged TOAST value: follows".
 Steps: as rows-entering-a-filter-keep-a-table-copying, but each row leaves the filter again before Freshet can read it.
 Expected: the view follows. Or CREATE SOURCE refuses the table, and names REPLICA IDENTITY FULL.
 Got: nobody has the value any more, so each such row starts a new copy, which the next spoils. `left_out` says why.

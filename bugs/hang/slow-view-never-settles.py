@@ -1,7 +1,7 @@
 """A view whose steps take longer than moments are apart must still settle, be replaced and let its worker drain.
 
-Promises: a replacement switches once it is current (docs/changing-views.md); `drain` returns when the change is complete
-(docs/clusters.md); a slow holder leaps over moments, so each group has its own pace (docs/internals/controller.md).
+Promises: a replacement switches once it is current (docs/guides/changing-views.md); `drain` returns when the change is complete
+(docs/operations/clusters.md); a slow holder leaps over moments, so each group has its own pace (docs/internals/controller.md).
 Steps: under steady writes, make a running total over 100,000 rows whose first row keeps changing. A step takes a few hundred
 milliseconds, and the view stays fresh. A light view on another source keeps moments 40 ms apart.
 Expected: the view becomes `settled`, CREATE OR REPLACE returns, and its worker can be drained.

@@ -1,6 +1,6 @@
 """With a few hundred small tables, a source refuses every COPY and INSERT ... SELECT of over 32 kB, for good.
 
-docs/limits.md: 53200 means that "others hold what is needed, so it is worth trying again". Tables "spill to disk".
+docs/reference/limits.md: 53200 means that "others hold what is needed, so it is worth trying again". Tables "spill to disk".
 
 Steps: load 120 kB into each of 500 tables, one at a time, from one session. That is 60 MB in all.
 Expected: every load succeeds.

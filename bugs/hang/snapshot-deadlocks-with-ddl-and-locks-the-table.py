@@ -1,6 +1,6 @@
 """DDL during a snapshot deadlocks with it for good, and every reader and writer of that table in PostgreSQL queues behind the two.
 
-Promise: the first snapshot "goes on behind" CREATE SOURCE, and Freshet does not harm the database that it follows (docs/postgres.md).
+Promise: the first snapshot "goes on behind" CREATE SOURCE, and Freshet does not harm the database that it follows (docs/guides/postgres.md).
 Steps: CREATE SOURCE over two tables, with no standby. While the first is being copied, run ALTER TABLE on the second.
 Expected: the ALTER TABLE waits at most until the copying is done, and the snapshot ends.
 Got: the ALTER TABLE waits for Freshet's first session, which locked every table and now idles in its transaction until the others are done.

@@ -1,6 +1,6 @@
 """A source whose role may not read pg_stat_activity never starts. At 890bf751 it streams.
 
-Promise: docs/postgres.md, "What the servers need": the role needs LOGIN REPLICATION and SELECT on the tables, and CREATE SOURCE names all that is missing.
+Promise: docs/guides/postgres.md, "What the servers need": the role needs LOGIN REPLICATION and SELECT on the tables, and CREATE SOURCE names all that is missing.
 Steps: a database is hardened with REVOKE SELECT ON pg_stat_activity FROM PUBLIC (another: EXECUTE on pg_try_advisory_lock_shared). The role has what the manual asks.
 Expected: the source streams, as at 890bf751. Got: CREATE SOURCE succeeds, and the source waits for ever: "does not answer (ERROR: permission denied for view
   pg_stat_activity)". By reading, a source that is running would stop like this at the upgrade.

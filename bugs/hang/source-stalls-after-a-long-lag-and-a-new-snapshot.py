@@ -1,6 +1,6 @@
 """A source whose standby has been stuck for five minutes stalls for good when the operator replaces that standby. This takes six minutes.
 
-Promise: docs/postgres.md, ALTER SOURCE ... SET "gives the whole list of servers anew", and a lost slot costs "a new snapshot".
+Promise: docs/operations/postgres-failover.md, ALTER SOURCE ... SET "gives the whole list of servers anew", and a lost slot costs "a new snapshot".
 Steps: pause the standby's replay for 300 s, while the primary takes writes. Make a new standby, and give it to the source in the old one's place.
 Expected: a new snapshot, and then a fresh view.
 Got: the snapshot is taken and the source says `streaming`, but the view never moves: "whose changes are being decoded from ...".

@@ -1,6 +1,6 @@
 """If a database's default_transaction_isolation is serializable, no session can be opened on its standby: CREATE SOURCE fails, and a running source stalls.
 
-Promise (P67; postgres.md): the setting is not among what the servers need, and after a standby's restart "decoding goes on where it stopped".
+Promise (P67; docs/guides/postgres.md): the setting is not among what the servers need, and after a standby's restart "decoding goes on where it stopped".
 Steps: a source streams from a standby. The application runs ALTER DATABASE ... SET default_transaction_isolation = serializable. The standby
   restarts (a new capture leader would connect afresh too). A row is written, and a second source is created.
 Expected: the view gets the row, and the source is created. Got: the view stands still for good, and CREATE SOURCE gives 08006,

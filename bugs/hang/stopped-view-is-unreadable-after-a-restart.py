@@ -1,6 +1,6 @@
 """A view that was stopped at a limit can be read at its last frontier only until the cluster is restarted. Then its reads hang for good.
 
-Promise: docs/changing-views.md, "In each case the view stays at its last frontier", and P45: after any faults every session is answered.
+Promise: docs/guides/tuning-views.md, "In each case the view stays at its last frontier", and P45: after any faults every session is answered.
 Steps: a view passes a limit and is stopped. Read it. Then `down`, `up`, and read it again. No disk is touched.
 Expected: the same rows, or an error that names the limit.
 Got: the read waits until statement_timeout.

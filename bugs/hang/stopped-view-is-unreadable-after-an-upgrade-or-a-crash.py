@@ -1,6 +1,6 @@
 """A view at a limit can't be read after a restart, if it had not been parked before: after a crash, or an upgrade.
 
-Promise: docs/changing-views.md, "In each case the view stays at its last frontier", and P45: after any faults every session is answered.
+Promise: docs/guides/tuning-views.md, "In each case the view stays at its last frontier", and P45: after any faults every session is answered.
 Steps: a commit takes view v past a limit. v, and w which reads it, give their last rows. Then, by CASE:
   crash (the default): every node is killed just after that commit, and `up` starts them.
   away: the workers are down when it commits. Then `down` and `up`.

@@ -1,6 +1,6 @@
 """Query strings that read one source and write to the other wait for each other in a circle, with no fault, and hold up both sources' plain writers.
 
-Promise: docs/clients.md, "Only reads of the tables of the source that a transaction writes to take part in its conflicts"; P43.
+Promise: docs/guides/transactions.md, "Only reads of the tables of the source that a transaction writes to take part in its conflicts"; P43.
 Steps: four clients send "SELECT a row of a; UPDATE a row of b RETURNING n", four the mirror image, and one plain writer updates each row.
 Expected: as at 890bf751, about 200 strings a second and no long wait. Got: about 10 a second, waits of over 2 s, and the plain writers do a twentieth of their work.
 Cause: KeptWorkspaces.holdsUp and anyInsists: one that starts to insist now waits for those that do. SourceWork.insist applies to every

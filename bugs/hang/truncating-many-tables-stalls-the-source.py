@@ -1,6 +1,6 @@
 """A transaction that truncates many tables stalls the whole source, which restarts its stream again and again.
 
-Promise: docs/postgres.md: "TRUNCATE ... follows", "All other views go on", and "four free max_wal_senders" are enough; P69.
+Promise: docs/reference/postgres-sources.md: "TRUNCATE ... follows", "All other views go on", and "four free max_wal_senders" are enough; P69.
 Steps: a primary with the four WAL senders that CREATE SOURCE asks for. One transaction truncates 600 tables with no TOAST table, a statement each,
   and inserts into another. No fault.
 Expected: a view of the other table has the row within a second or two.

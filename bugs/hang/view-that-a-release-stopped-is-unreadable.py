@@ -1,6 +1,6 @@
 """A view that an earlier release stopped at a limit can't be read after the upgrade. Its reads wait, and don't name the limit.
 
-Promise: docs/changing-views.md, "In each case the view stays at its last frontier", and P45: every session is answered.
+Promise: docs/guides/tuning-views.md, "In each case the view stays at its last frontier", and P45: every session is answered.
 Steps: on 0.2.0, a view passes a limit and is stopped. Upgrade, and read it.
 Expected: its rows, or an error that names the limit.
 Got: the read waits until statement_timeout. No view is shown after an upgrade until it has filled again, which this one can't.

@@ -1,6 +1,6 @@
 """A view that can be read after its shard's restart can still be read once it has moved to another shard.
 
-Promise 5: under faults a view may stall, and then gives its last rows and its lag. docs/clusters.md: a new shard's share of the views moves to it.
+Promise 5: under faults a view may stall, and then gives its last rows and its lag. docs/operations/clusters.md: a new shard's share of the views moves to it.
 Steps: a second shard joins. While views are copied to it, the voters of source a go down and stay so, and those of the first shard restart. The move ends.
 Expected: every view can be read, as before.
 Got: reads of those that moved wait until the source is back. The new shard wants a moment from after the old one's restart.

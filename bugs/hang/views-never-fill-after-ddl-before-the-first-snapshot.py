@@ -1,6 +1,6 @@
 """Views over a new PostgreSQL source fill, also if a table is altered before its first snapshot.
 
-Promise: docs/postgres.md: "The first snapshot goes on behind it, and reads wait for that"; a change of a column's type is followed.
+Promise: docs/guides/postgres.md: "The first snapshot goes on behind it, and reads wait for that"; a change of a column's type is followed.
 Steps: an open transaction on PostgreSQL delays the first snapshot; CREATE SOURCE; a view on each of two tables; an int column of one
 becomes bigint; the transaction ends.
 Expected: both views answer within seconds.

@@ -1,6 +1,6 @@
 """Views over an untouched table stall for good, half a minute after another table of the source is dropped or copied afresh.
 
-Promise: docs/postgres.md, "that table is copied afresh. Its views wait meanwhile ... All other views go on."
+Promise: docs/reference/postgres-sources.md, "that table is copied afresh. Its views wait meanwhile ... All other views go on."
 Steps: in each of two sources, make views over the tables `changed` and `calm`, which come to share a group.
   In `dropping`, drop the view over `changed`, and then that table in PostgreSQL.
   In `retyping`, run ALTER TABLE changed ALTER x TYPE bigint.

@@ -1,6 +1,6 @@
 """A lone write that joins its own table with a view of a source that is away waits until its timeout, and names no cause.
 
-Promise (docs/clients.md): a read at a moment "gives 40001 if a source was out of reach when the moment was taken".
+Promise (docs/guides/transactions.md): a read at a moment "gives 40001 if a source was out of reach when the moment was taken".
 Steps: pause the voters of b. Send INSERT INTO a.out SELECT ... FROM a.t JOIN vb, where vb is a view of b.
 Expected: it goes through, or fails with the cause. Got: 57014 at the timeout.
 Cause: the statement needs a moment of both sources, and a lone one is run again after every 40001.

@@ -1,6 +1,6 @@
 """A single UPDATE ... FROM, INSERT ... SELECT or UPDATE with a subquery never ends while others write a row that it reads.
 
-Promise (docs/clients.md): "A single statement never conflicts."
+Promise (docs/guides/transactions.md): "A single statement never conflicts."
 
 Steps: four clients keep adding to one counter of a table of 1,000 rows. Another runs each statement alone, with a timeout of 15 s.
 Expected: each ends at once, as it does in PostgreSQL, and as a plain UPDATE of the same row does here.

@@ -1,6 +1,6 @@
 """What `up`, `backup`, `restore` and `replace` report as done outlives a loss of power.
 
-Promises 1 and 4. docs/operations.md, "Backups".
+Promises 1 and 4. docs/operations/backups.md, "Backups".
 Steps: on a disk that can lose power (power.py), cut the power just after each of: the first `up`; `backup`; `replace`; `restore` of
 a running cluster; `restore --new-history`. Also cut it at random moments of a `restore`.
 Expected: the cluster starts with every row and its view; the backup is byte for byte what the command left.

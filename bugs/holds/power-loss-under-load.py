@@ -1,6 +1,6 @@
 """Every acknowledged commit, table, view and role outlives a loss of power, at any moment.
 
-Promises 1, 2 and 4. "A position is never used twice". docs/install.md asks only for a disk that honours fsync.
+Promises 1, 2 and 4. "A position is never used twice". docs/start/install.md asks only for a disk that honours fsync.
 Steps: the cluster's folder is on a disk that can lose power (power.py). Writers record what was acknowledged: small commits, big ones that
 spill, TRUNCATE, DDL and roles. A reader records frontiers. Power is cut at a random moment, in some rounds just after a node was
 killed and started, or with some unsynced pages written, or again during the recovery. The first cut comes just after the first `up`.

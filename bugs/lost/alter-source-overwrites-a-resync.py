@@ -1,6 +1,6 @@
 """An ALTER SOURCE ... SET that overlaps a RESYNC puts back the old count of resyncs.
 
-Promise (P68; postgres.md): RESYNC takes a new snapshot, whatever has become of the old history.
+Promise (P68; docs/guides/postgres.md): RESYNC takes a new snapshot, whatever has become of the old history.
 Steps: SET names the same server through a relay, which holds its connections. RESYNC is acknowledged and takes its snapshot. The relay lets go.
 Expected: two snapshots in all, the first and that of the RESYNC.
 Got: a third, since the source has its definition from before the RESYNC. Had the follower not yet seen the RESYNC, it would be lost.

@@ -1,6 +1,6 @@
 """`freshet apply` opens a half-loaded new history to clients, and says that all is well.
 
-Promise: docs/operations.md, "An unfinished new history takes no clients", P59 and P87. The same page advises `freshet apply` after an interruption
+Promise: docs/operations/backups.md, "An unfinished new history takes no clients", P59 and P87. The same page advises `freshet apply` after an interruption
 "if only its gateways had yet to join", and `status` looks the same in both cases: every node ready, no gateway.
 Steps: `restore --new-history --machines`, run the agents, and interrupt it while it says "Loading the backup". Run `apply --dir NEW`.
 Expected: it refuses, as `up` does. Got: "The cluster has 18 nodes", exit 0, with NEW/unfinished-restore still there. The backup's table is missing, and

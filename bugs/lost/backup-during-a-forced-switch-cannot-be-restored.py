@@ -1,6 +1,6 @@
 """A backup that is taken while views wait to switch after PostgreSQL's DDL reports success, and can never be restored: not even its built-in tables.
 
-Promise: P59, P87; docs/operations.md, "A backup is whole if sha256sum -c SHA256SUMS passes".
+Promise: P59, P87; docs/operations/backups.md, "A backup is whole if sha256sum -c SHA256SUMS passes".
 Steps: a built-in table with a row, and a view over a followed table. Two voters of the store shard are killed, which is when an operator would take a backup.
 PostgreSQL runs ALTER TABLE t ALTER x TYPE bigint (CASE=drop: DROP COLUMN). Back up from a folder with a copy of the cluster file, as on several machines. Restore with --new-history.
 Expected: the new cluster has the built-in row, and the view is right or fails with 55000.

@@ -1,6 +1,6 @@
 """A slow backup silently lacks rows of its moment, if their table had spilled just once.
 
-Promise: docs/operations.md, "Backups": "The backup holds the catalog and every table at one real moment".
+Promise: docs/operations/backups.md, "Backups": "The backup holds the catalog and every table at one real moment".
 Steps, with default settings: load 44 MB into a table. Start a backup, and hold it up as a slow disk would. Meanwhile delete half of the rows, and
 add 480 MB of new ones. Let the backup end, and restore it as a new cluster.
 Expected: the 11,000 rows that the table had when the backup began, or a backup that fails.

@@ -1,6 +1,6 @@
 """A backup whose definitions take several batches can't be restored once a followed table has had a migration.
 
-Promise: P59, P94, P69; docs/operations.md: --new-history brings back "everything". docs/postgres.md: a restored cluster takes a new snapshot, and plans its views again.
+Promise: P59, P94, P69; docs/operations/backups.md: --new-history brings back "everything". docs/operations/backups.md: a restored cluster takes a new snapshot, and plans its views again.
 Steps, with no fault: follow a table. Make 1,000 views over a built-in table, and then one over the followed table. Back up. In PostgreSQL, drop a column of that view (DDL=... runs
   something else). Restore with --new-history, three times.
 Expected: the restore succeeds. The last view fails with 55000, or is planned again, and the others answer.

@@ -1,6 +1,6 @@
 """DROP ... CASCADE in a block drops views that an acknowledged replacement has meanwhile moved off the dropped table.
 
-Promise (P50, P19; clients.md): DDL that was answered takes effect. "If IF NOT EXISTS, OR REPLACE or CASCADE loses a race with other
+Promise (P50, P19; docs/guides/transactions.md): DDL that was answered takes effect. "If IF NOT EXISTS, OR REPLACE or CASCADE loses a race with other
   DDL, that is a conflict like any other."
 Steps: "price" reads a.legacy, and "total" reads "price". A block drops a.legacy (or its column) with CASCADE. Another client replaces
   "price" by a query of a.t, and is answered. The block commits. In the last case a SERIALIZABLE block has only read "price" when the

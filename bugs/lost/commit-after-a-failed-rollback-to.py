@@ -1,6 +1,6 @@
 """A ROLLBACK TO that fails half way throws away what came before the savepoint. The next one succeeds, and so does COMMIT.
 
-Promise (docs/clients.md): what a COMMIT acknowledges is saved, and "savepoints work as in PostgreSQL".
+Promise (docs/guides/transactions.md): what a COMMIT acknowledges is saved, and "savepoints work as in PostgreSQL".
 
 Steps: a block creates a.x and a.y, fills a.y, sets two savepoints, and creates a.z. Another client creates its own a.x. The block
 rolls back to the inner savepoint, which gets 42P07, and so to the outer one, as a driver's nested transactions would. It commits.

@@ -1,6 +1,6 @@
 """A transaction that copies a table into a new one and drops it loses a write that was acknowledged during its COMMIT.
 
-Promise (docs/clients.md): writes are serializable, and "DDL commits or rolls back with its transaction".
+Promise (docs/guides/transactions.md): writes are serializable, and "DDL commits or rolls back with its transaction".
 
 Steps: BEGIN; CREATE TABLE a.new; INSERT INTO a.new SELECT * FROM a.old; DROP TABLE a.old. While its COMMIT is under way, another
 client inserts into a.old. The controller is paused for half a second only to make that order certain: with no pause and a write every

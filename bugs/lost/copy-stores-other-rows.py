@@ -1,4 +1,4 @@
-"""Promise 6, and docs/clients.md, whose table of COPY's differences has none of these: a load that is reported as done
+"""Promise 6, and docs/guides/transactions.md, whose table of COPY's differences has none of these: a load that is reported as done
 stores what PostgreSQL would.
 
   1. CSV with HEADER, whose header line is empty or only delimiters (a sheet whose columns have no titles).

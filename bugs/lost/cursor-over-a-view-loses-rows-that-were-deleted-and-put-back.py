@@ -1,6 +1,6 @@
 """A cursor over a big view, in a read-only transaction, silently loses rows, with no fault at all.
 
-Promise: docs/clients.md: anything in BEGIN READ ONLY sees one real moment. docs/internals/view-stores.md: it "can last any time".
+Promise: docs/guides/transactions.md: anything in BEGIN READ ONLY sees one real moment. docs/internals/view-stores.md: it "can last any time".
 Steps: begin a read-only transaction and read the view. Delete some of the view's rows, so that the gateway's sum of the changes since the
 transaction's moment spills once. Open a cursor and fetch a row. Put the rows back, and let the view grow. Fetch the rest.
 (The small storage.memory_bytes only saves loading gigabytes.)

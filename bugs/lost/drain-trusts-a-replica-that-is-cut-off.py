@@ -1,7 +1,7 @@
 """`drain` takes a replica that is cut off for a stand-in, and removes the only one that serves, with the kept log.
 
 Promise: P63, replicas drain "while the cluster serves", with P1 to P13. P6: the log "keeps 15 minutes".
-docs/operations.md: `ready` means that a node "has recovered and caught up".
+docs/reference/commands.md: `ready` means that a node "has recovered and caught up".
 Steps: cut a-r2 off, and write 60 MB, which a-r1 serves alone. Run `drain a-r1`. Then heal the cut.
 Expected: a-r2 is not ready, so the drain waits. The view stays fresh, and freshet.changes has every commit.
 Got: status calls a-r2 ready, "waiting for a primary", and the drain ends with 0. The view stands still until the cut is healed, and

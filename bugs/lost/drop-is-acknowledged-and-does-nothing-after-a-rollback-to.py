@@ -1,6 +1,6 @@
 """A DROP is acknowledged and drops nothing, if its transaction rolls back to a later savepoint after another has made the object again.
 
-Promise: P50 and P21. changing-views.md: "a transaction drops a table, view or index that another drops and makes again first" gets 40001.
+Promise: P50 and P21. docs/guides/changing-views.md: "a transaction drops a table, view or index that another drops and makes again first" gets 40001.
 Steps, with no fault: BEGIN; DROP TABLE a.x; SAVEPOINT s; any DDL. Another session drops a.x and makes it again. ROLLBACK TO s; COMMIT.
   The same with a view.
 Expected: 40001, or the name is gone.

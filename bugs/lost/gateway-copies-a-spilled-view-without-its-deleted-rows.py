@@ -1,6 +1,6 @@
 """A gateway that is slow to take a view's first copy serves that view wrongly from then on, if the view had spilled just once.
 
-Promise 2 (a view equals its query at its frontier). docs/faults.md: a paused gateway costs time, never a right answer.
+Promise 2 (a view equals its query at its frontier). docs/operations/faults.md: a paused gateway costs time, never a right answer.
 Steps: a view spills once in its store. Gateway 2 starts to copy it, and is paused. Half of the rows are deleted, the view grows until
 the store compacts its files, and the deleted rows are inserted again. Gateway 2 goes on. Read the view through both gateways.
 (The small storage.memory_bytes only saves loading gigabytes.)

@@ -1,6 +1,6 @@
 """A `restore --new-history` that is interrupted leaves nothing that looks like a restored cluster, or can be run again.
 
-Promise: docs/operations.md: the command gives "everything, as a new cluster". NewHistory.start: "If that fails, no folder is left."
+Promise: docs/operations/backups.md: the command gives "everything, as a new cluster". NewHistory.start: "If that fails, no folder is left."
 Steps: back up 400,000 rows; `down`; `restore --new-history`; Ctrl-C while it loads.
 Expected: no nodes and no folder are left, or the same command finishes the job, or `up` says that the restore is unfinished.
 Got: every node runs on, on the old cluster's port and with its password. The command refuses to run again, and `up` reports a healthy

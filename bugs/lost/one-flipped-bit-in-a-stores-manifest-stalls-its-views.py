@@ -1,6 +1,6 @@
 """One flipped bit on the view store's leader stalls its views for good. The node stays the leader, and says that it is ready.
 
-Promise: docs/faults.md: one node with flipped bits is "as if it had been killed", and no subscriber falls more than 2 s behind.
+Promise: docs/operations/faults.md: one node with flipped bits is "as if it had been killed", and no subscriber falls more than 2 s behind.
 docs/internals/replication.md: "files that rot while it runs" are found.
 Steps: a view spills in its store. On the leader, flip one bit in the type of the empty record at the start of the spilled map's live
 MANIFEST. Commit one transaction that adds over 512 KB to the view, and more rows after it. Wait 30 s.

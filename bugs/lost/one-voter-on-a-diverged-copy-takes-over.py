@@ -1,6 +1,6 @@
 """One voter that starts on the folder of a copy of its own cluster, which has since gone its own way, overrules the other two.
 
-Promise 1, and docs/operations.md, by which a stopped cluster's folder may be copied, and any one node's folder put back.
+Promise 1, and docs/operations/backups.md, by which a stopped cluster's folder may be copied, and any one node's folder put back.
 Steps: copy a stopped cluster. The copy restarts twice, so that its terms are higher, and gets rows and a superuser. The original gets
 other rows. Start the original with one folder of the copy: a source's voter's, a store's, or a controller's.
 Expected: that voter stops or is emptied. The table and the view keep their rows, and the copy's superuser is unknown.

@@ -1,6 +1,6 @@
 """One voter that is started on the wrong cluster's folder never costs an acknowledged commit.
 
-Promise 1. `start` runs a node "on whatever its folder holds". docs/faults.md lists only *two* bad
+Promise 1. `start` runs a node "on whatever its folder holds". docs/operations/faults.md lists only *two* bad
 disks of a group as not survived. (docs/internals/replication.md admits that such a folder "is not recognised".)
 Steps: a staging cluster and a production cluster both have a source `a`, and staging has had more elections and commits. Production commits 20
 rows. With production stopped, the folder of its voter a-1 alone is replaced by staging's a-1. `up`.

@@ -1,6 +1,6 @@
 """A write at the head of a long pipeline lands seconds after its connection broke, and overwrites a later, acknowledged write.
 
-Promise: a write whose connection broke comes before every write sent from 2 s later on, or never lands (P28; clients.md).
+Promise: a write whose connection broke comes before every write sent from 2 s later on, or never lands (P28; docs/guides/transactions.md).
 Steps: gateway 2 is paused, or in the second round cut off. A client sends it UPDATE ... SET v = 'old' and then a batch of
 INSERTs without waiting, gives up after a second, and closes its socket. 3 s later it sets v = 'new' through gateway 1, which
 is acknowledged. Then gateway 2 comes back.

@@ -1,6 +1,6 @@
 """A loss of power soon after tables have spilled loses no acknowledged row.
 
-Promise 1. docs/install.md asks only for "a disk that honours fsync". Disk.saveMap: "Durably saves one of this disk's maps".
+Promise 1. docs/start/install.md asks only for "a disk that honours fsync". Disk.saveMap: "Durably saves one of this disk's maps".
 Steps: on a disk that can lose power (power.py; ext4 without a journal), load tables that spill, through several checkpoints. Cut the
 power, run e2fsck as a boot would, and `up`, up to five times. (The small settings only save loading gigabytes.)
 Expected: the cluster starts, no voter finds its checkpoint damaged, and every row is there.

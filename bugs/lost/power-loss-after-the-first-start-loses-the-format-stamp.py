@@ -1,6 +1,6 @@
 """A new cluster that loses power starts again.
 
-Promises 1 and 7 ("Whatever a cluster has accepted, it can start again with"). docs/install.md asks only for "a disk that honours
+Promises 1 and 7 ("Whatever a cluster has accepted, it can start again with"). docs/start/install.md asks only for "a disk that honours
 fsync". Disk.java: "Creating, renaming and deleting a file are durable when they return."
 Steps, with default settings: on a disk that can lose power (power.py; ext4 without a journal), `up` makes a cluster, and rows are
 acknowledged. Cut the power, run e2fsck as a boot would, and `up`. Up to three new clusters are tried.

@@ -1,6 +1,6 @@
 """What `freshet init` and `freshet certificate` report as made outlives a loss of power.
 
-Promise: docs/install.md asks only for "a disk that honours fsync". `init` says to copy the cluster file to each machine, and the
+Promise: docs/start/install.md asks only for "a disk that honours fsync". `init` says to copy the cluster file to each machine, and the
 password is in `url`. `certificate` says that ca.key is needed to add a machine.
 Steps: on a disk that can lose power (power.py; ext4 with its default options), run `init` and `certificate`. Some other program syncs
 a file, or the journal commits by itself, as it does every 5 s. Cut the power.

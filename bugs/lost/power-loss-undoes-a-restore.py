@@ -1,6 +1,6 @@
 """A `restore` of a stopped cluster that has reported success is undone by a loss of power.
 
-Promise: docs/operations.md, "Backups": restore puts back "the view stores of the same cluster, running or stopped". It prints "The view
+Promise: docs/operations/backups.md, "Backups": restore puts back "the view stores of the same cluster, running or stopped". It prints "The view
 stores are restored".
 Steps: on a disk that can lose power (power.py; default mount options), `backup`; `down`; the files of all three voters of a store
 are spoilt; `restore` reports success; cut the power; `up`.

@@ -1,6 +1,6 @@
 """A serializable transaction overwrites an acknowledged update, if it read the row in a join with a view or with another source.
 
-Promise: "Writes are serializable: a conflict is 40001". docs/clients.md, "Transactions": "reads of the source that a
+Promise: "Writes are serializable: a conflict is 40001". docs/guides/transactions.md, "Transactions": "reads of the source that a
 transaction writes to take part in its conflicts".
 Steps, with default settings and no fault: in BEGIN ISOLATION LEVEL SERIALIZABLE, read an account's balance of 100 with a statement that
 also names a view (or a table of another source). Another session deposits 50, and is acknowledged. The first writes back the balance

@@ -1,7 +1,7 @@
 """A voter that has been replaced never votes beside its replacement.
 
 Promise: P1, P5, P65. docs/internals/replication.md: "Nodes refuse a peer whose address is not the one that they know, so the old machine can't vote
-beside its replacement." docs/operations.md: nodes may be run with `freshet node`, and docs/clusters.md lets a machine have any copy of the file.
+beside its replacement." docs/operations/clusters.md: nodes may be run with `freshet node`, and docs/operations/clusters.md lets a machine have any copy of the file.
 Steps: three machines run `freshet node`, each with its copy of the cluster file. a-3 hangs (SIGSTOP), and is replaced on a fourth machine, which catches
 up. Later, during an outage of the controller, a-1 is restarted on its own folder, and the old a-3 wakes. a-2 is paused: row 2 is acknowledged. Then a-1 is
 paused instead: row 3 is acknowledged. Everything is resumed. No disk is bad, and no `go-on` is used.

@@ -1,6 +1,6 @@
 """`freshet restart` leaves nodes that something else supervises to that supervisor, and on their own folders.
 
-Promise: P1, P13, P64, P87. docs/operations.md, "Several machines": "To supervise nodes yourself instead, run each in the foreground:
+Promise: P1, P13, P64, P87. docs/operations/clusters.md, "Several machines": "To supervise nodes yourself instead, run each in the foreground:
 freshet node NAME --cluster /etc/freshet/cluster.json --dir /var/lib/freshet/NAME. It exits ... with 100 when `restart` asks for it to be
 started again."
 Steps: a cluster on one machine (every host is 127.0.0.1) runs exactly so, under a supervisor that starts a node again 1 s after it ends.
@@ -9,7 +9,7 @@ Expected: 100 rows.
 Got: `restart` says "Every node has been restarted", but has started all 18 nodes ITSELF, on new empty folders in etc/, before the supervisor could
 (whose own starts then fail, as the ports are taken). They catch up one by one, so the cluster serves on from etc/. After the reboot the
 supervisor's folders, all stale, serve: 1 row, frontier a:1 after a:2, positions used again, and nothing is noticed.
-The same happens to a cluster of `up` when `restart` is given a folder with a copy of its cluster.json (docs/clusters.md: "Every other command works
+The same happens to a cluster of `up` when `restart` is given a folder with a copy of its cluster.json (docs/operations/clusters.md: "Every other command works
 from any folder that holds the cluster file"): COPY=1.
 Cause: cli/.../machines/Steering.java:158-172 takes ClusterConfig.runsInOneFolder() (no layout, and loopback) to mean that the nodes run from
 --dir, and a missing pid file there to mean that a node has ended. `backup` and `restore` ask LocalCluster.holds(); `restart` (and `apply`, :74) doesn't.

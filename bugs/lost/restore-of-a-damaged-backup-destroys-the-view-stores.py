@@ -1,6 +1,6 @@
 """`restore` refuses a damaged backup, or the views recover from it.
 
-Promise: docs/operations.md: after `restore`, "reads wait until the views have caught up with the sources".
+Promise: docs/operations/backups.md: after `restore`, "reads wait until the views have caught up with the sources".
 Steps: a view of 300,000 rows is rewritten until its store has taken a checkpoint; `backup`; one byte of the backup's checkpoint is changed;
 `restore` into the healthy, running cluster.
 Expected: a refusal that changes nothing, as `--new-history` gives for a damaged file of rows; or views that answer again.

@@ -1,6 +1,6 @@
 """`restore --new-history` refuses a backup whose files don't belong together.
 
-Promise: docs/operations.md: a backup holds "every table at one real moment". Promise 3.
+Promise: docs/operations/backups.md: a backup holds "every table at one real moment". Promise 3.
 Steps: back up; commit an order and then its shipment; back up again. A copy of the second backup over the first is cut short, so that only
 shipments.rows.gz is new. Restore that folder.
 Expected: a refusal, as for a file that is damaged.

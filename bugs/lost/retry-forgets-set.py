@@ -1,6 +1,6 @@
 """A write that the gateway runs again after a conflict loses the SET that came before it in its query string, and stores a wrong value.
 
-Promise (docs/clients.md): "SET, SET LOCAL, RESET, set_config ... work as in PostgreSQL."
+Promise (docs/guides/clients.md): "SET, SET LOCAL, RESET, set_config ... work as in PostgreSQL."
 
 Steps: a session has app.who = 'alice'. While others update a row, it sends as one string
     SET app.who = 'bob'; INSERT INTO a.audit SELECT 1, current_setting('app.who'), n FROM a.counters

@@ -1,6 +1,6 @@
 """`restore --new-history`, run twice, stops and deletes the cluster that the first run has finished, with its acknowledged commits. Both exit with 0.
 
-Promise: P1; docs/operations.md, "Each can be interrupted and run again", and "a new history needs a new folder".
+Promise: P1; docs/operations/backups.md, "Each can be interrupted and run again", and "a new history needs a new folder".
 Steps: start a restore. While it runs, start the same command again. The second is slow while it verifies the backup's rows, which for a big backup
 takes minutes: here it is paused there (SIGSTOP, as by Ctrl-Z). The first finishes, and a client commits a row. The second goes on.
 Expected: the second fails with "another restore is running" or "exists already", and the row stays.

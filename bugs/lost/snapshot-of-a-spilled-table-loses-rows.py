@@ -1,6 +1,6 @@
 """A snapshot that is read slowly loses rows that were deleted after it was taken, if its table had spilled just once.
 
-Promises 2 and 6. docs/clients.md: anything in BEGIN READ ONLY sees one real moment. A view's fill, a backup and a new
+Promises 2 and 6. docs/guides/transactions.md: anything in BEGIN READ ONLY sees one real moment. A view's fill, a backup and a new
 replica's copy read the same images.
 Steps, with default settings and no fault: load 44 MB into a table, which then has spilled once. Open a cursor on it in BEGIN READ ONLY, and
 fetch one row. Another session deletes half of the rows, and adds 480 MB of new ones. Fetch the rest.

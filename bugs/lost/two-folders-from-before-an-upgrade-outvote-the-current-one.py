@@ -1,6 +1,6 @@
 """One voter on a copy of its folder from before an upgrade catches up, also if another voter was down during the upgrade.
 
-Promise: P1, P7, P45, P94. docs/operations.md: "One node's folder may be put back at any time, one node of a group at a time."
+Promise: P1, P7, P45, P94. docs/operations/backups.md: "One node's folder may be put back at any time, one node of a group at a time."
 Steps: on 0.2.0, commit row 1, stop, and copy a-1's folder. Upgrade while a-3 is down, with `go-on --without a-3` (rightly: both others are current).
 Commit row 2. a-1 returns on the copy, which is the only bad disk. a-3 returns on its own folder.
 Expected: both catch up from a-2, as they do when there is no upgrade in between.

@@ -1,6 +1,6 @@
 """`apply --shards 2` also brings back a replica that was drained, if another source still has two.
 
-Promise: P63; docs/clusters.md, of `drain`: "these nodes leave". A drained worker or gateway stays away.
+Promise: P63; docs/operations/clusters.md, of `drain`: "these nodes leave". A drained worker or gateway stays away.
 Steps: with the sources a and b, `drain a-r2`, and then `apply --shards 2`. Last, `apply --replicas 2`.
 Expected: only the shard joins. The replica returns when it is asked for.
 Got: "Joining: store-2-1, store-2-2, store-2-3, a-r2".

@@ -1,6 +1,6 @@
 """`freshet backup` saves a cluster that runs on several machines.
 
-Promise: docs/install.md sets up three machines, and its "Upgrading" starts with "Take a backup". docs/clusters.md says that
+Promise: docs/operations/upgrading.md sets up three machines, and its "Upgrading" starts with "Take a backup". docs/operations/clusters.md says that
 "every other command works from any folder that holds the cluster file".
 Steps: init three machines (127.0.0.1 to .3), run an agent for each, write a row, and run `backup` in each machine's folder
 and in the operator's own.

@@ -1,6 +1,6 @@
 """No backup can be taken while one voter of a view store is down, though every table can be read.
 
-Promise: P59; docs/operations.md asks only that the cluster is running, and a restore does without a shard's copy.
+Promise: P59; docs/operations/backups.md asks only that the cluster is running, and a restore does without a shard's copy.
 Steps: kill a store's follower, and take a backup. Start the voter, write on, and restore the stores from that backup. Then make a new history of it.
 Expected: a backup without the shard's copy, from which both restores give the right view.
 Got: "store shard 1 can't spare a voter to copy: start all three first", and the tables that had been saved are deleted.

@@ -1,6 +1,6 @@
 """A pipeline or a COPY of over 32 MB gets 40001 if its source's primary changes meanwhile.
 
-Promise: docs/clients.md: a single statement never conflicts, "nor do writes that arrive together with their commit".
+Promise: docs/guides/transactions.md: a single statement never conflicts, "nor do writes that arrive together with their commit".
 Steps: one pipeline of 100 INSERTs of a megabyte. After 70 the primary is killed, and started again. Then the same with a COPY and a pause.
 Expected: both commit, each row once.
 Got: 40001. The gateway had forgotten the statements that it needed for the next primary.

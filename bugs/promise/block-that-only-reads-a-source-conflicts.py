@@ -1,6 +1,6 @@
 """A block gets 40001 for reading a source that it doesn't write to, even if it writes nothing at all.
 
-Promise (P19; docs/clients.md): "Only reads of the tables of the source that a transaction writes to take part in its conflicts".
+Promise (P19; docs/guides/transactions.md): "Only reads of the tables of the source that a transaction writes to take part in its conflicts".
 
 Steps, with no fault: BEGIN, read row 1, let another client update row 1, and read row 2. Then the same after a write to another source.
 That is any two SELECTs from psycopg without autocommit, or from JDBC with it off. PostgreSQL answers at every isolation level.

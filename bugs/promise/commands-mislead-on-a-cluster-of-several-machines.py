@@ -1,11 +1,11 @@
 """On a cluster that agents run, `apply`, `restore` and `down` do what they say, from any folder that holds the cluster file.
 
-Promise: docs/clusters.md: "Every other command works from any folder that holds the cluster file, even an old copy."
+Promise: docs/operations/clusters.md: "Every other command works from any folder that holds the cluster file, even an old copy."
 Steps, on three machines (127.0.0.1 to .3):
  1. `apply --workers 5 --replicas 3` in the operator's folder, then `apply --gateways 3`, which asks for no change, in a machine's folder,
     whose file its agent keeps "up to date".
  2. `restore` in the operator's folder.
- 3. `down` there, as step 2 of docs/install.md's "Upgrading" suggests.
+ 3. `down` there, as step 2 of docs/operations/upgrading.md's "Upgrading" suggests.
 Expected: 1. five workers and three replicas stay. 2. and 3. are done, or refused.
 Got: 1. two workers and a replica are drained, since the file's old layout is taken for a wish. 2. "The view stores are restored", though
 it has only made three folders in the operator's. 3. "Every node is stopped", and all of them run.

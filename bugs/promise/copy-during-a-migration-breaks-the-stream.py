@@ -1,6 +1,6 @@
 """With four WAL senders, a table's copy that is due while a migration is open breaks the stream again and again.
 
-Promise (postgres.md): four free max_wal_senders are enough, and during a copy "all other views go on".
+Promise (docs/guides/postgres.md): four free max_wal_senders are enough, and during a copy "all other views go on".
 Steps: decode a primary that has four senders, with 50 commits a second. Leave ALTER TABLE uncommitted for 15 s, and meanwhile make a new table.
 Expected: the stream goes on, and the table is copied after the commit. Got: about 50 streams, each ended by "exceeds max_wal_senders".
 Control: SENDERS=10.

@@ -1,6 +1,6 @@
 """COPY stores rows from two kinds of input that PostgreSQL refuses, and that the manual's table of differences doesn't list.
 
-Promise: P83, COPY stores exactly the rows of its input, but for the differences that docs/clients.md lists.
+Promise: P83, COPY stores exactly the rows of its input, but for the differences that docs/guides/transactions.md lists.
   1. A lone CR inside the first line of a file whose lines end with LF. Expected: 22P04, as in PostgreSQL. Got: it ends a line, so one row becomes two.
   2. The DEFAULT marker in a column that has no default. Expected: 22P04. Got: null is stored.
 With neither trigger, no stored row differed in 4,000 random inputs.

@@ -1,6 +1,6 @@
 """A prepared statement about one source's enum gives 0A000 for good once another source that has the same enum is dropped.
 
-Promise: P71, P72; postgres.md gives 0A000 only for an enum "which no column has any more".
+Promise: P71, P72; docs/guides/postgres.md gives 0A000 only for an enum "which no column has any more".
 Steps: sources a and b follow two databases with one schema. psycopg registers the enum, and runs a query of b.t until it prepares it. DROP SOURCE a.
 Expected: the same count. Got: 0A000 at each execution, though nothing that the statement names has changed.
 Cause: the OID resolves to a's enum. DeclaredEnums.latest finds no heir of it, and throws before Preparer.current reaches its areInUse fallback.

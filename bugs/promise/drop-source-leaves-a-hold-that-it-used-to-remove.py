@@ -1,6 +1,6 @@
 """DROP SOURCE leaves the hold's schema and triggers on the application's tables, where the release removed them.
 
-Promise: P70, "DROP SOURCE leaves no slot or hold". postgres.md: "Drops its tables, slots and hold", with a notice only "for a server that doesn't answer".
+Promise: P70, "DROP SOURCE leaves no slot or hold". docs/guides/postgres.md: "Drops its tables, slots and hold", with a notice only "for a server that doesn't answer".
 Steps, with no fault: the source's role, `freshet`, is no superuser. `app` owns the table.
   Way "member": INSTALL HOLD USING a role that is in both `app` and `freshet`. Way "twice": USING `app`, then USING a superuser. Then DROP SOURCE.
 Expected: no schema and no trigger, as in release 0.2.0. Got: both stayed, with the notice "could not clean up ... must be owner of function".

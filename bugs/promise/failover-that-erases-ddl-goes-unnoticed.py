@@ -1,6 +1,6 @@
 """A failover that erases a commit whose rows came by a copy (ATTACH PARTITION here) doesn't stop the source: shown rows vanish with no word.
 
-Promise: P68, "If a failover or restore erases commits that were taken, the source stops and says so, until RESYNC" (docs/postgres.md, Faults).
+Promise: P68, "If a failover or restore erases commits that were taken, the source stops and says so, until RESYNC" (docs/guides/postgres.md, Faults).
 Steps: a primary and two standbys, all listed. Standby two is stopped. A loaded table of 1,000 rows is attached as a partition, and the view
   shows them. The primary and standby one die; two starts, is promoted and takes writes.
 Expected: state `stopped`, and the view stands at 1001 until RESYNC. Got: state `streaming`, and the view falls to 2.

@@ -1,6 +1,6 @@
 """`freshet go-on` lets two restarted capture nodes go on without the third.
 
-Promise: docs/faults.md: when a voter restarts while another of its group is away, "`freshet go-on` overrides that".
+Promise: docs/operations/faults.md: when a voter restarts while another of its group is away, "`freshet go-on` overrides that".
 Steps: follow a PostgreSQL table; capture-3 is down, and capture-1 restarts; `status` says "waiting to hear from capture-3";
 `go-on --without capture-3`.
 Expected: the source goes on, as a built-in source, a store and the controller do.

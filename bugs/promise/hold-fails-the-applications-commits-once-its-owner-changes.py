@@ -1,6 +1,6 @@
 """The hold makes the application's COMMITs in PostgreSQL fail with 42501 once its functions' owner no longer owns, or may use, its schema.
 
-Promise: P70 (Freshet delays an upstream commit by 150 ms at most), and postgres.md, "The hold", which lists what it costs an application. Failed commits are not among that.
+Promise: P70 (Freshet delays an upstream commit by 150 ms at most), and docs/guides/postgres.md, "The hold", which lists what it costs an application. Failed commits are not among that.
 Steps, with no fault, on PostgreSQL 18: `app` owns the table, but not the database. Two sources are followed through a link of 10 ms each way, under 100 commits a second, and one view joins them, so holds are taken.
   WAY=twice (the default), with documented statements alone: INSTALL HOLD USING app, then INSTALL HOLD USING a superuser, as to extend it to another owner's table.
   WAY=reassign: INSTALL HOLD USING the superuser `dba`, who then leaves: REASSIGN OWNED BY dba TO app; DROP ROLE dba.

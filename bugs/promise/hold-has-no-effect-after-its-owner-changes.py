@@ -1,6 +1,6 @@
 """The hold stops working, and still shows as installed, once its functions pass to a role that can't use its schema.
 
-Promise: postgres.md, "The hold", by which commits wait between the two readings. No answer depends on that.
+Promise: docs/guides/postgres.md, "The hold", by which commits wait between the two readings. No answer depends on that.
 Steps, with no fault: a superuser installs the hold and then leaves, by REASSIGN OWNED and DROP ROLE. The source's role takes the hold, as Freshet does.
 Expected: it is taken. Got: it is not, so views over several busy sources fall behind.
 Cause: the functions run as their owner, who has no USAGE on the schema.

@@ -1,6 +1,6 @@
 """With the hold installed, a table's owner who is no superuser can't create or attach a partition, and can't pg_dump their own database.
 
-Promise: docs/postgres.md lists what the hold costs the database, and neither is among it; "an empty partition is added: follows".
+Promise: docs/reference/postgres-sources.md lists what the hold costs the database, and neither is among it; "an empty partition is added: follows".
 Steps: the role `app` owns a database and its partitioned table. The source's role gets CREATE and TRIGGER, as the manual says, and INSTALL HOLD runs
   (USING a superuser gives the same). Then `app` creates next month's partition, attaches another, and runs pg_dump.
 Expected: all three work, as they did before. Got: 42501 "permission denied for function" twice, so that next month's INSERTs have no partition,

@@ -1,6 +1,6 @@
 """Before PostgreSQL 18, a table's owner can dump a database that has the hold, with no grant of its own.
 
-Promise: postgres.md, "The hold": pg_dump needs no privilege in the hold's schema, and the source's role can always remove it.
+Promise: docs/guides/postgres.md, "The hold": pg_dump needs no privilege in the hold's schema, and the source's role can always remove it.
 Steps, on the programs in FRESHET_PG17_BIN: install the hold USING a superuser. As the table's owner, write while it is armed, and dump. DROP SOURCE.
 Expected: the write locks the gate, the dump works, and no schema is left. This guards the fix of hold-keeps-a-former-owner-before-postgres-18.
 With LAUNCHER, another build installs the hold first.

@@ -1,6 +1,6 @@
 """With the hold installed, PostgreSQL refuses the user's own ATTACH PARTITION.
 
-Promise: docs/postgres.md lists what the hold costs the database, and this is not among it; "a partition is attached with rows: copies it afresh".
+Promise: docs/reference/postgres-sources.md lists what the hold costs the database, and this is not among it; "a partition is attached with rows: copies it afresh".
 Steps: publish all tables, of which one is partitioned and one is waiting to become its partition. INSTALL HOLD. Attach the second to the first.
 Expected: it is attached, as it is without the hold.
 Got: 42710, trigger "freshet_hold_..." for relation "february" already exists. The hold gives its trigger the same name on every table.

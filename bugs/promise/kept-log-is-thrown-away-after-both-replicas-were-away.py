@@ -1,7 +1,7 @@
 """After both replicas of a source were away for 20 s, freshet.changes has lost the whole last 15 minutes. No disk was touched.
 
 Promise: P6 (freshet.changes keeps 15 minutes); INTERFACE: "By default the last 15 minutes are kept, disk allowing."
-docs/faults.md doesn't list this under "What is not survived".
+docs/operations/faults.md doesn't list this under "What is not survived".
 Steps: default settings. Write about 2 MB a second. Kill both replicas, write for 20 s, and start them on their own folders.
 Expected: freshet.changes gives the log from before, which both had on disk, and that from meanwhile, which the voters have.
 Got: 72000 for both. Each replica erases its intact log.

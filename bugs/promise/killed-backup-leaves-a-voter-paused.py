@@ -1,6 +1,6 @@
 """A backup that is killed while it copies a store's follower leaves that voter stopped for good, and no command wakes it.
 
-Promise: P87, P45. docs/operations.md: the follower "is paused while its files are copied".
+Promise: P87, P45. docs/operations/backups.md: the follower "is paused while its files are copied".
 Steps: a view of 100,000 rows. Start `backup`, and send it SIGKILL (the OOM killer, `timeout -s KILL`, a scheduler's limit) once it has paused a voter. Run it again, then `start`, then `up`.
 Expected: the voter goes on, or the repeated backup wakes it.
 Got: the shard stays at two voters. Every later backup says "can't spare a voter to copy: start all three first". `start` says "is running already", and `up` waits silently (its limit is 10 minutes).

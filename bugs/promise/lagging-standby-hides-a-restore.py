@@ -1,6 +1,6 @@
 """A restore that erases a shown commit doesn't stop the source, if a standby that lagged follows it and the evidence is gone.
 
-Promise: P68; docs/postgres.md, Faults: "A failover or restore erases commits that Freshet has taken, DDL included: the source stops".
+Promise: P68; docs/operations/postgres-failover.md, Faults: "A failover or restore erases commits that Freshet has taken, DDL included: the source stops".
 Steps: a primary and two standbys. Standby two loses its link, but keeps running. The primary's files are copied. Row 2 is written, and the
   view shows it. While Freshet is down, standby one dies, the primary is restored from the copy, and standby two follows it with no restart.
   Freshet's slots are dropped, and both servers recycle the log of row 2. With CONTROL set, standby two is restarted as well.

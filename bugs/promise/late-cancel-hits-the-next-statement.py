@@ -1,6 +1,6 @@
 """A cancel request that the gateway has already finished with cancels the session's next statement.
 
-Promise (docs/clients.md): cancel requests work as in PostgreSQL's protocol. Drivers and poolers wait for the cancel's connection to
+Promise (docs/guides/clients.md): cancel requests work as in PostgreSQL's protocol. Drivers and poolers wait for the cancel's connection to
 close before they use the session again.
 
 Steps: 4,000 times, cancel an idle session, wait until that is done, and run a statement of 2 ms. A few other clients keep the

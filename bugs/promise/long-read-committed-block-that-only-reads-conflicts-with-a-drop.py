@@ -1,6 +1,6 @@
 """A READ COMMITTED block that only reads gets 40001 after another client drops a column, if it has made some ten reads.
 
-Promise (P53, P71; changing-views.md: only a transaction that "uses what was dropped" conflicts, "All else goes on").
+Promise (P53, P71; docs/guides/changing-views.md: only a transaction that "uses what was dropped" conflicts, "All else goes on").
 Steps: a plain BEGIN, as psycopg or JDBC sends by default. It reads a.old once, and a.t twelve times. Another client drops a column
   of a.old. The block reads a.t, which nothing has touched, and commits.
 Expected: the row, as a short block still gets.

@@ -1,6 +1,6 @@
 """One client's migration gets 40001 from the renewal that its own earlier ADD COLUMN set off. There is no other session.
 
-Promise: P21 (DDL commits with its transaction) and P53. changing-views.md gives this 40001 only for a view "that another transaction replaces or drops first".
+Promise: P21 (DDL commits with its transaction) and P53. docs/guides/changing-views.md gives this 40001 only for a view "that another transaction replaces or drops first".
 Steps, with no fault: a view has to_jsonb(i) of a table. ALTER TABLE ADD COLUMN. Then at once a block with a CASCADE that reaches the view, which commits 0.4 s later.
 Expected: it commits. Got: 40001 "materialized view z changed meanwhile". Nothing is lost.
 Cause: Preconditions.unchanged requires the id of each view that a cascade reaches. A renewal gives it a new id, though its query is the same.

@@ -1,6 +1,6 @@
 """A read of one source's tables answers at once from before freshet.min_frontier.
 
-Promise (P23; docs/clients.md): "Reads, and a subscription's first frontier, wait until they reflect it."
+Promise (P23; docs/guides/subscriptions.md): "Reads, and a subscription's first frontier, wait until they reflect it."
 
 Steps, with no fault: set it to the source's next position, and read a table with a timeout of 1 s.
 Expected: 57014.

@@ -1,6 +1,6 @@
 """After ALTER TYPE ... ADD VALUE upstream, every prepared statement that returns the enum fails with 0A000, each time, until it is prepared anew.
 
-Promise: P71/P72 (PostgreSQL answers the same prepared statement), P69; docs/postgres.md: "an enum gains a label: follows".
+Promise: P71/P72 (PostgreSQL answers the same prepared statement), P69; docs/reference/postgres-sources.md: "an enum gains a label: follows".
 Steps: psycopg prepares SELECT id, state FROM v (as it does by itself at the fifth run). The enum gains a label. The statement runs three more times.
 Expected: rows, as from PostgreSQL, where the type's OID is unchanged. Got: 0A000 "cached plan must not change result type", every time.
 """

@@ -1,6 +1,6 @@
 """A transaction that creates a table, adds a NOT NULL column and inserts a valid row fails with an error that is false.
 
-Promise: docs/changing-views.md: ADD COLUMN ... NOT NULL without a default gives 23502 if the table has rows, and a transaction that
+Promise: docs/guides/changing-views.md: ADD COLUMN ... NOT NULL without a default gives 23502 if the table has rows, and a transaction that
 alters a table and writes to it gets 0A000. PostgreSQL commits this, and migration tools write it.
 Steps: BEGIN; CREATE TABLE; ALTER TABLE ADD COLUMN x int NOT NULL; INSERT (1, 2); COMMIT.
 Expected: it commits, or the INSERT is refused with 0A000.

@@ -1,6 +1,6 @@
 """Writes that arrive together with their commit get 40001.
 
-Promise (docs/clients.md): "A single statement never conflicts. Nor do writes that arrive together with their commit: one query
+Promise (docs/guides/transactions.md): "A single statement never conflicts. Nor do writes that arrive together with their commit: one query
 string, or one pipeline up to its Sync."
 
 Steps: while others update a row, send query strings that only write, with RETURNING or UPDATE ... FROM, 20 times each.

@@ -1,6 +1,6 @@
 """After one huge row, a paused primary makes the small writes of other tables fail.
 
-Promise: docs/faults.md: after a huge row a silent leader is waited for longer, which may cost only time.
+Promise: docs/operations/faults.md: after a huge row a silent leader is waited for longer, which may cost only time.
 Steps: eight clients update small rows of a.t. Another updates a row of 16 MB in a.huge. The primary is then paused for 4 s.
 Expected: the small writes wait and go on to the next primary, as they do without the huge row.
 Got: each fails with 57P03, "contact with the primary was lost during the commit". No commit is lost or doubled.

@@ -1,6 +1,6 @@
 """A pipeline of writes and COMMIT conflicts if its BEGIN came earlier by the extended protocol, and never if it came as a Query.
 
-Promise: P81, and docs/clients.md: writes that arrive together with their commit never conflict. "The BEGIN may have come earlier."
+Promise: P81, and docs/guides/transactions.md: writes that arrive together with their commit never conflict. "The BEGIN may have come earlier."
 Steps: a rival keeps updating one row. A client sends BEGIN and reads the answer. It then sends an UPDATE of that row, a short query and
   COMMIT as one pipeline, with one Sync. BEGIN is a prepared statement, as psycopg makes it from its sixth use on.
 Expected: no 40001. Got: 40001 in 26 and in 22 of 30 rounds, in two runs.

@@ -1,6 +1,6 @@
 """A pipeline of BEGIN, writes and COMMIT still gives 40001 while a joined source is away, if it is long or its COMMIT has a comment.
 
-Promise (P81; clients.md): writes that arrive together with their commit, as one pipeline up to its Sync, never conflict. They take new
+Promise (P81; docs/guides/transactions.md): writes that arrive together with their commit, as one pipeline up to its Sync, never conflict. They take new
   moments, and give 57P03 after 5 s. This is what 3e4193da fixed.
 Steps: pause the voters of b for 3 s. Send in one piece: BEGIN, an insert into a that joins a view of b, more inserts, COMMIT, Sync.
   Once the COMMIT is "/* app */ COMMIT", as tracing libraries write it. Once there are 3,000 inserts of 1 kB.

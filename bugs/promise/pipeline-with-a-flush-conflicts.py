@@ -1,6 +1,6 @@
 """A pipeline that asks for its first answers early gets 40001, though all of it arrives with its commit.
 
-Promise (docs/clients.md): writes that arrive together with their commit never conflict, as in "one pipeline up to its Sync".
+Promise (docs/guides/transactions.md): writes that arrive together with their commit never conflict, as in "one pipeline up to its Sync".
 Steps: while two clients update a row, send a SELECT of it, a Flush, an UPDATE of it and a Sync, all at once, for 5 s.
 Expected: no conflict.
 Got: 40001. The gateway can't run the transaction again once part of its answer has gone out.

@@ -1,6 +1,6 @@
 """A prepared statement with an untyped parameter fails for the rest of its session once the column that it compares is widened in PostgreSQL.
 
-Promise (P71, P69; clients.md has node-postgres's named statements): the same statement goes on in PostgreSQL, since its result's types are unchanged.
+Promise (P71, P69; docs/guides/transactions.md has node-postgres's named statements): the same statement goes on in PostgreSQL, since its result's types are unchanged.
 Steps: `SELECT name FROM t WHERE id = $1` is prepared with no parameter types, on both. PostgreSQL runs ALTER TABLE t ALTER id TYPE bigint.
 Expected: the row, on both. Got: 0A000 "cached plan must not change result type" from Freshet at every execution, though the result is still one text column.
 Cause: the parameters' types were inferred again at each planning. PostgreSQL keeps those of the Parse.

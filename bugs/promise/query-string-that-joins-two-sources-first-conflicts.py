@@ -1,6 +1,6 @@
 """A query string that joins two sources and then writes still gets 40001, after 20 reruns.
 
-Promise: docs/clients.md, "Nor do writes that arrive together with their commit [conflict]: one query string". 6ce9422d meant to settle that for reads before the write.
+Promise: docs/guides/transactions.md, "Nor do writes that arrive together with their commit [conflict]: one query string". 6ce9422d meant to settle that for reads before the write.
 Steps: one plain writer updates a row of a. One client sends "SELECT ... FROM a.t JOIN b.t; UPDATE a.t ..." ten times.
 Expected: no 40001. Got: nearly all fail. They do at 890bf751 too, but sooner.
 Cause (by reading): the join is read at the replicas, at a moment, and nothing insists at the primary until checkEarlierReads compares that answer, which is too old by then.

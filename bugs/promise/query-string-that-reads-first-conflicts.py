@@ -1,6 +1,6 @@
 """A query string or a pipeline that reads before it writes gets 40001.
 
-Promise (P81; docs/clients.md): "Nor do writes that arrive together with their commit: one query string, or one pipeline up to its
+Promise (P81; docs/guides/transactions.md): "Nor do writes that arrive together with their commit: one query string, or one pipeline up to its
 Sync. ... Then the gateway runs the transaction again if it conflicts, holding its answers meanwhile".
 
 Steps: while others update a row, send each of these 40 times, with no fault: two reads of the row and then a write, as a string and

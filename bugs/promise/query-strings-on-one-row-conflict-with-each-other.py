@@ -1,6 +1,6 @@
 """Query strings that update one row with RETURNING get 40001 when many clients send them at once.
 
-Promise (P81; docs/clients.md): "A single statement never conflicts. Nor do writes that arrive together with their commit: one query
+Promise (P81; docs/guides/transactions.md): "A single statement never conflicts. Nor do writes that arrive together with their commit: one query
 string, or one pipeline up to its Sync."
 
 Steps, with no fault: 32 clients each send "BEGIN; UPDATE counter ... RETURNING n; COMMIT" for 6 s, as an application that numbers its rows does.

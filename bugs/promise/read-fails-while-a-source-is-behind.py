@@ -1,7 +1,7 @@
 """Every SELECT from a PostgreSQL source's tables, and every BEGIN READ ONLY over its views, gives 40001 while the source is over a second behind.
 
-Promise: clients.md, "A read at a moment waits for its views to get there, and gives 40001 if a source was out of reach"; concepts.md, "While the
-  sources can be reached, a BEGIN READ ONLY transaction sees every commit"; postgres.md, "The standby lags: its views lag as much" and "a transaction of any size: follows".
+Promise: docs/guides/transactions.md, "A read at a moment waits for its views to get there, and gives 40001 if a source was out of reach"; concepts.md, "While the
+  sources can be reached, a BEGIN READ ONLY transaction sees every commit"; docs/reference/postgres-sources.md, "The standby lags: its views lag as much" and "a transaction of any size: follows".
 Steps: MODE=lag (default): the standby replays 2 s late, under 10 commits a second. MODE=big: no standby, one INSERT of 3 million rows into another table.
   An empty table is read, a view in BEGIN READ ONLY, and a join of two views.
 Expected: the reads wait and answer, as they do during a copy.

@@ -1,6 +1,6 @@
 """While a big table is copied beside the stream, a read of another table gives 40001, though every server is well.
 
-Promise: docs/postgres.md ("All other views go on"), and docs/clients.md, which gives 40001 only for a source that was out of reach.
+Promise: docs/guides/postgres.md ("All other views go on"), and docs/guides/transactions.md, which gives 40001 only for a source that was out of reach.
 Steps: a table of 3 million rows enters the publication. An empty table is read again and again for 30 s.
 Expected: every read answers. Got, on a busy machine: one failed after 5 s, since its "moment lacks source s, which did not answer".
 """

@@ -1,6 +1,6 @@
 """A REPEATABLE READ block gets 40001 for reading a source, though it writes nothing.
 
-Promise (docs/clients.md): "Only reads of the tables of the source that a transaction writes to take part in its conflicts".
+Promise (docs/guides/transactions.md): "Only reads of the tables of the source that a transaction writes to take part in its conflicts".
 Steps: begin, read row 1, let another client update row 1, and read row 2.
 Expected: the second read answers, as in PostgreSQL. Got: 40001.
 """

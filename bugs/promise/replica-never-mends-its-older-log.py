@@ -1,7 +1,7 @@
 """A replica never fetches a damaged part of its older log again, so the kept log is lost when the other replica is next replaced.
 
 Promise: docs/internals/sources.md, of a replica's disk: "Damage is found by checksums, and whatever follows it is fetched again."
-docs/faults.md: a node that returns with flipped bits, or with an empty disk, is "as if it had been killed". The log is kept for 15 minutes.
+docs/operations/faults.md: a node that returns with flipped bits, or with an empty disk, is "as if it had been killed". The log is kept for 15 minutes.
 Steps, with default settings: write 80 MB, so that the replicas take a checkpoint. Stop replica 1, flip one bit in its first log file, and
 start it. It says that it is ready. Read all changes a few times. Then replica 2 returns with an empty disk, and is ready too.
 Expected: freshet.changes gives the last minute's changes, as it does after either fault alone.

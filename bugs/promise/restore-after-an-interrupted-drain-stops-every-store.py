@@ -1,7 +1,7 @@
 """After Ctrl-C on `drain` of a shard, every backup fails, and `restore` stops every view store and leaves them stopped.
 
-Promise: P87; P63; docs/clusters.md, "Every other command works from any folder that holds the cluster file, even an old copy";
-docs/operations.md on restore, "Each can be interrupted and run again".
+Promise: P87; P63; docs/operations/clusters.md, "Every other command works from any folder that holds the cluster file, even an old copy";
+docs/operations/backups.md on restore, "Each can be interrupted and run again".
 Steps: on a cluster made by `up`, with two shards, take a backup. Start `drain store-1-1`, and press Ctrl-C. The controller finishes the drain, and the views are well.
 Then take a backup, and restore the stores, twice.
 Expected: both work.

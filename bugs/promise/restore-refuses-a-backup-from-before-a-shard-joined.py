@@ -1,6 +1,6 @@
 """The view stores can't be restored from a backup that is older than one of the shards, and a drain that is run again fails.
 
-Promise: docs/operations.md, of restore: "A shard starts empty if the backup has no copy of it". docs/clusters.md, of apply and drain: "can be
+Promise: docs/operations/backups.md, of restore: "A shard starts empty if the backup has no copy of it". docs/operations/clusters.md, of apply and drain: "can be
 interrupted and run again" (P63, P87).
 Steps: back up, restore (the control), add a shard, and restore again. Interrupt a drain, which the controller finishes by itself, and run it again.
 Expected: each exits with 0.

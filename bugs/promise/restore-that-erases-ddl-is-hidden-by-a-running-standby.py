@@ -1,6 +1,6 @@
 """A restore from a file copy that erases shown DDL goes unnoticed, if Freshet goes on from a standby that has not restarted.
 
-Promise: docs/postgres.md, Faults: "A failover or restore erases commits that Freshet has taken, DDL included: the source stops".
+Promise: docs/operations/postgres-failover.md, Faults: "A failover or restore erases commits that Freshet has taken, DDL included: the source stops".
 Steps: a primary and two standbys. Standby two loses its link, but keeps running. The primary's files are copied. A partition with 1,000 rows
   is attached, and the view shows them. The primary and standby one die. The primary is restored from the copy and passes the old position
   before Freshet reaches it. Standby two follows it again.

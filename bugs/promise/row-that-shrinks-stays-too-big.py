@@ -1,6 +1,6 @@
 """A followed row that was over 16 MB goes on failing its views after an UPDATE has made it small enough.
 
-Promise: docs/postgres.md, "A value that makes it bigger ... fails only the views that read its column, until it is mended"; P18. The error says "Update or delete that row".
+Promise: docs/reference/postgres-sources.md, "A value that makes it bigger ... fails only the views that read its column, until it is mended"; P18. The error says "Update or delete that row".
 Steps: a row has two values of 10 MB, so the second is refused. UPDATE sets the first to 'x'.
 Expected: the view recovers, since the row now takes 10 MB. Got: 54000 "makes its row bigger than 16 MB" still.
 """

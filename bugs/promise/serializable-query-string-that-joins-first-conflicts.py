@@ -1,6 +1,6 @@
 """A serializable query string or pipeline that joins a busy row, reads it alone and then writes gives 40001 every time.
 
-Promise (P81; clients.md): "A single statement never conflicts. Nor do writes that arrive together with their commit."
+Promise (P81; docs/guides/transactions.md): "A single statement never conflicts. Nor do writes that arrive together with their commit."
 Steps: two clients keep updating one row of a.t. Another sends, in one piece: BEGIN ISOLATION LEVEL SERIALIZABLE, a read of that row
   joined to b.t, a read of it alone, a write to a, COMMIT.
 Expected: each commits, as each did before eecbeb35.

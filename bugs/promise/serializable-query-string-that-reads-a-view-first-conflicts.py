@@ -1,6 +1,6 @@
 """A serializable query string or pipeline that reads a view, and then updates a busy row from another source, gives 40001 every time.
 
-Promise (P81; clients.md): "A single statement never conflicts. Nor do writes that arrive together with their commit."
+Promise (P81; docs/guides/transactions.md): "A single statement never conflicts. Nor do writes that arrive together with their commit."
 Steps: two clients keep updating one row of a.t. Another sends, in one piece: BEGIN ISOLATION LEVEL SERIALIZABLE, a read of a view of b,
   an UPDATE of that row FROM b.t, COMMIT.
 Expected: each commits.

@@ -1,6 +1,6 @@
 """A standby that ALTER SOURCE ... SET leaves out gets a new slot from a capture leader that has not heard of it, and keeps that for good, even after DROP SOURCE.
 
-Promise (P70; postgres.md): "Slots on servers that are left out are dropped", and DROP SOURCE leaves no slot.
+Promise (P70; docs/guides/postgres.md): "Slots on servers that are left out are dropped", and DROP SOURCE leaves no slot.
 Steps: a source has two standbys. The capture nodes are cut off from the other nodes for 10 s. Meanwhile the standby that is
   not decoded is taken off the list. The cut is healed, and the source is dropped.
 Expected: no server has a slot, or a notice names the one that is left. Got: that standby has an inactive slot, which keeps its log for ever, and no notice.

@@ -1,6 +1,6 @@
 """After a clean shutdown of a busy primary, pg_upgrade can refuse to run because of Freshet's slot.
 
-Promise (postgres.md): Freshet takes an unmodified PostgreSQL 16 or later. The manual says nothing of its upgrade.
+Promise (docs/guides/postgres.md): Freshet takes an unmodified PostgreSQL 16 or later. The manual says nothing of its upgrade.
 From 17 on, pg_upgrade wants each logical slot to have confirmed every commit. A server that shuts down waits for its subscribers to do so.
 Steps: follow PostgreSQL 17. Insert 20,000 rows, stop it with pg_ctl's fast mode, and run pg_upgrade --check. Try that three times.
 Expected: it passes. Got: "logical replication slots that cannot be upgraded". Freshet drops its stream before it has confirmed the last commits.

@@ -1,6 +1,6 @@
 """On nearly full disks, a DELETE of far fewer than 2,048 rows is refused, and a long row can't be deleted at all.
 
-docs/limits.md: "While most of a source's disks are nearly full, writes get 53100, but DROP TABLE, and a DELETE of up to 2,048 rows, still work."
+docs/reference/limits.md: "While most of a source's disks are nearly full, writes get 53100, but DROP TABLE, and a DELETE of up to 2,048 rows, still work."
 
 Steps: 1,000 rows of 1 kB, and one of 600 kB. Restart with a reserve that is larger than the disk, so that it counts as nearly full. Delete them.
 Expected: both DELETEs work.

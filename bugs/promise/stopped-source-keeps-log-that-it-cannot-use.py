@@ -1,6 +1,6 @@
 """A source that is stopped until RESYNC keeps its slot, so the primary's log grows until its disk is full.
 
-Promise (postgres.md): only a warning, to set max_slot_wal_keep_size. PostgreSQL has no limit by default, and CREATE SOURCE gives no notice of that.
+Promise (docs/guides/postgres.md): only a warning, to set max_slot_wal_keep_size. PostgreSQL has no limit by default, and CREATE SOURCE gives no notice of that.
 RESYNC makes a new slot, so Freshet can never use this log.
 Steps: follow a primary. Put an older copy of its files back, which stops the source. Write 300 MB to an unpublished table, and make checkpoints.
 Expected: the slot is dropped or moved on. Got: it keeps all of that log.

@@ -1,6 +1,6 @@
 """A view that is stopped at a limit loses its last frontier when it moves to another shard.
 
-Promise: docs/changing-views.md: "In each case the view stays at its last frontier". It has nothing to show only "if it stopped in its first fill, or
+Promise: docs/guides/tuning-views.md: "In each case the view stays at its last frontier". It has nothing to show only "if it stopped in its first fill, or
 before it had caught up after an upgrade or a restart of its store". P63: shards join and drain while the cluster serves.
 Steps: a view passes a limit and is stopped, and is read. Add a shard, and drain the first. No fault.
 Expected: the same rows as before.

@@ -1,6 +1,6 @@
 """After a restore that was ordered through the membership, a store voter on an older or empty folder fails to start, and stays down.
 
-Promise: P87 (a command does what it says), P60, and docs/operations.md: `start` takes "its data, an old copy, or nothing".
+Promise: P87 (a command does what it says), P60, and docs/reference/commands.md: `start` takes "its data, an old copy, or nothing".
 Steps: `up` in D, and take a backup. Restore from a folder with a copy of cluster.json, which works. Then, in D:
 (1) `restore` from the same backup; (2) kill a store voter, empty its folder, and `start` it.
 Expected: both succeed, and the view answers.

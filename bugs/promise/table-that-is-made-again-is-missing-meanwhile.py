@@ -1,6 +1,6 @@
 """While a transaction drops a table and makes it again, other writers are told that it doesn't exist.
 
-Promise (docs/clients.md): DDL commits or rolls back with its transaction, so the name stands for a table at every moment.
+Promise (docs/guides/transactions.md): DDL commits or rolls back with its transaction, so the name stands for a table at every moment.
 Steps: one client runs DROP TABLE a.t; CREATE TABLE a.t as one transaction, 100 times. Another inserts rows through the other gateway.
 Expected: each INSERT succeeds, as in PostgreSQL.
 Got: some get 42P01. They were planned for the old table, and are not planned again. Nothing is lost.

@@ -1,6 +1,6 @@
 """One session's statement_timeout ends another session's CREATE OR REPLACE, if one of the two views reads the other.
 
-Promise (P85; changing-views.md): a timeout or a cancel ends the statement that it is meant for. A replacement gives 57014 if "it was
+Promise (P85; docs/guides/changing-views.md): a timeout or a cancel ends the statement that it is meant for. A replacement gives 57014 if "it was
   cancelled or timed out".
 Steps: the replicas lag, which stands in for a long fill. One session, with no timeout, replaces "items". Another, with a timeout of
   2 s, replaces "total", which reads "items".

@@ -1,7 +1,7 @@
 """A transaction that replaces more than 256 views always gets 40003, though it has succeeded and nothing has failed.
 
-Promise: P51 and docs/changing-views.md ("Replacements in one transaction switch together"; the statement returns when they have).
-docs/limits.md has no such limit. 40003 is for an outcome that is unknown. A script that states all of Lumen's 600 views meets this.
+Promise: P51 and docs/guides/tuning-views.md ("Replacements in one transaction switch together"; the statement returns when they have).
+docs/reference/limits.md has no such limit. 40003 is for an outcome that is unknown. A script that states all of Lumen's 600 views meets this.
 Steps: one transaction with CREATE OR REPLACE for 300 views, of which one has a new query. No fault.
 Expected: COMMIT succeeds.
 Got: 40003 "it is no longer known whether v1 was replaced". Running it again gives the same, so the script can never succeed.

@@ -1,6 +1,6 @@
 """A source that has met a change which PostgreSQL can't send mostly says `streaming`, and starts its stream again many times a second.
 
-Promise: docs/postgres.md, such a change "stops the source until RESYNC", and `state` is `stopped` "until an operator acts", with the reason.
+Promise: docs/guides/postgres.md, such a change "stops the source until RESYNC", and `state` is `stopped` "until an operator acts", with the reason.
 Steps: publish with a row filter that divides by a column, and insert a zero. Any error of decoding will do. Sample the source for 20 s.
 Expected: `stopped` with the reason in nearly every sample, and a try every second or two at most.
 Got: see the last line. Each try counts as streaming, which resets the pause between tries.

@@ -1,6 +1,6 @@
 """The upgrade fails a working view if a branch that its plan leaves out (WHERE true OR EXISTS ..., WHERE false AND EXISTS ...) names a table or column that has since been dropped.
 
-Promise: P62 and P94, a folder "opens with all its rows and views". docs/changing-views.md: "A column that a view names but never needs doesn't count."
+Promise: P62 and P94, a folder "opens with all its rows and views". docs/guides/changing-views.md: "A column that a view names but never needs doesn't count."
 Repeated: 2 of 2 runs. For the other three queries here the DROP is refused (2BP01), so they pass.
 It is the sibling of upgrade-fails-a-view-with-an-unused-with, and stays after that fix.
 Steps: on 6086a119, make views with a branch that is switched off and reads a.old. DROP TABLE a.old, which is allowed. The views answer. Upgrade.

@@ -1,6 +1,6 @@
 """The upgrade fails a working view, and all views over it, if a WITH query that it doesn't use names a column or table that has since been dropped.
 
-Promise: P62 and P94, a folder "opens with all its rows and views". docs/changing-views.md: "A column that a view names but never needs doesn't count."
+Promise: P62 and P94, a folder "opens with all its rows and views". docs/guides/changing-views.md: "A column that a view names but never needs doesn't count."
 Steps: on 6086a119, a view with a leftover WITH query that reads a.old(x), and a view over it. Drop that column (CASE=table: the table), which is allowed. Both views answer. Upgrade.
 Expected: the same rows.
 Got: 55000, "can't be planned by this release", on both, until the view is replaced. Nothing warns of it before the upgrade.

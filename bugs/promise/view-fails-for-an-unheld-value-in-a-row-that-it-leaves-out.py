@@ -1,6 +1,6 @@
 """A view that neither filters, joins, groups nor sorts by a followed column fails for a value in a row that it leaves out.
 
-Promise: P18 and P71. postgres.md: "A view that only passes such a column on fails only if that row is among its own."
+Promise: P18 and P71. docs/guides/postgres.md: "A view that only passes such a column on fails only if that row is among its own."
 Steps, with no fault: a table of nodes has an int[] column. A row of another tree gets '[0:1]={1,2}'. The views walk tree 1 with
   WITH RECURSIVE ... SELECT *, and one of them shows only ids. Another gathers the column with json_agg under WHERE tree = 1.
 Expected: PostgreSQL's rows, which the same queries give when they are run once. Got: 0A000 from each view.

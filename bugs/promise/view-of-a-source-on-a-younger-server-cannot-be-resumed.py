@@ -1,6 +1,6 @@
 """After a source is made again on a server with a shorter log, its views' subscribers can never resume.
 
-Promise (P32; clients.md): AFTER and Last-Event-ID resume through any gateway, up to 15 minutes back. 72000 means that the frontier "is too
+Promise (P32; docs/guides/transactions.md): AFTER and Last-Event-ID resume through any gateway, up to 15 minutes back. 72000 means that the frontier "is too
   old, or the view was made again" since.
 Steps: the database moves to a new server, as by dump and restore, whose LSNs are lower. DROP SOURCE s CASCADE, and make the source and
   its view again. (RESYNC won't do until the new log has passed the old.) Write, and subscribe AFTER the new view's own latest frontier.

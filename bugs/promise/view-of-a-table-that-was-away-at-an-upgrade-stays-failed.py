@@ -1,6 +1,6 @@
 """A table outside public that is away when 0.2.0 is upgraded comes back, and its view does not recover.
 
-Promise: docs/postgres.md: a view "recovers when what it read comes back"; "If what it read is gone, it reads whatever has that name now"; a table is called
+Promise: docs/reference/postgres-sources.md: a view "recovers when what it read comes back"; "If what it read is gone, it reads whatever has that name now"; a table is called
   schema_name only "if two schemas have a table of one name".
 Steps: on 0.2.0, app.orders is the only orders, and a view reads it. It is dropped, Freshet is upgraded, and it is made again.
 Expected: shop.orders is back, and the view after ALTER SOURCE ... REATTACH.

@@ -1,6 +1,6 @@
 """A transaction that gives a view a column, and makes a view of that column, drops the first view's dependents and makes them again.
 
-Promise (P51, P52; changing-views.md): later statements of the transaction see the new definitions, and a subscriber whose columns are
+Promise (P51, P52; docs/guides/changing-views.md): later statements of the transaction see the new definitions, and a subscriber whose columns are
   the same stays connected. Views are made again only if the transaction drops what an old definition reads.
 Steps: "total" reads "items", and has a subscriber. One transaction replaces "items" with one more column, and creates a view of that.
   Another changes the type of a column that nothing reads, and creates a view of that.

@@ -1,6 +1,6 @@
 """A view with a window over a set-returning function stops any column of its input view from being dropped or retyped.
 
-Promise (changing-views.md): a replacement fails only if "a dependent uses a column that is gone". "A column that a view names but
+Promise (docs/guides/changing-views.md): a replacement fails only if "a dependent uses a column that is gone". "A column that a view names but
   never needs doesn't count."
 Steps: v is SELECT id, n, lag(n) OVER (ORDER BY id, n) FROM w, generate_series(1, g) n. Replace w without its column "note", which v
   never names, or with another type for it.

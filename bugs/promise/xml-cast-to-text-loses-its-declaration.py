@@ -1,6 +1,6 @@
 """A followed xml column that is cast with ::text, as the manual says to, gives other text than in PostgreSQL, so a view has other rows.
 
-Promise: P71 and P66 (an answer is one that PostgreSQL could give); docs/postgres.md, Types: "Anything else is refused: cast it with ::text".
+Promise: P71 and P66 (an answer is one that PostgreSQL could give); docs/guides/postgres.md, Types: "Anything else is refused: cast it with ::text".
 Steps: a table has an xml document that starts with the usual <?xml version="1.0" encoding="UTF-8"?>. A view has its length, its md5,
   and whether it starts with '<?xml'.
 Expected: as PostgreSQL (46, ..., true). Got: (8, another md5, false). The cast is now refused, so the manual's way to use such a value is lost.

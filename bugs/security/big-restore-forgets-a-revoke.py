@@ -1,6 +1,6 @@
 """A REVOKE that was answered while its source was away is lost by the restore of a backup whose definitions take several batches.
 
-Promise: P76 ("survive any fault"), P59; docs/postgres.md, "Names while a source is behind".
+Promise: P76 ("survive any fault"), P59; docs/guides/postgres.md, "Names while a source is behind".
 Steps: ana may read the followed tables orders and orders_new. Where Freshet can't reach it, PostgreSQL renames orders away, and orders_new to orders.
   REVOKE SELECT ON s.orders FROM ana is answered. Back up, with 2,000 views over a built-in table. Bring PostgreSQL back, and restore with --new-history, three times.
 Expected: ana gets 42501 for s.orders, once that name has passed to the other table.

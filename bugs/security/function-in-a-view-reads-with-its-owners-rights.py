@@ -1,6 +1,6 @@
 """A function that a plain view calls reads tables with the rights of the view's owner.
 
-Promise: P75, P71; docs/definitions.md: a function "reads with the caller's rights", and these "work as in PostgreSQL".
+Promise: P75, P71; docs/guides/definitions.md: a function "reads with the caller's rights", and these "work as in PostgreSQL".
 Steps: ana may not read a.pay. A function reads it, and so does a view with security_invoker. She is granted a view over each.
 Expected: 42501 for both, as in PostgreSQL, where both go by the current user under any view.
 Got: the rows, through the function.

@@ -1,6 +1,6 @@
 """While the standby lags, a GRANT or a new view on a name that the primary no longer has takes the table that had it. The primary is up.
 
-Promise: P26, docs/postgres.md: "A new view or a GRANT goes by the primary's present names, and waits for a standby that has yet to replay a change to them."
+Promise: P26, docs/reference/postgres-sources.md: "A new view or a GRANT goes by the primary's present names, and waits for a standby that has yet to replay a change to them."
 Steps: the standby is 6 s behind. Rename accounts to archive. GRANT SELECT ON shop.accounts, and create a view of it.
 Expected: 42P01 for both, as with no lag. Got: both succeed at once. The role reads shop.archive, and the view follows it.
 Cause: new in d03bcb31, by reading. PostgresSources.differs (line 171) is true only if another published table has the name by now.

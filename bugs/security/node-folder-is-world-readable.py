@@ -1,6 +1,6 @@
 """The folder that `freshet node` makes can be read by every local user, with the tables' rows in it.
 
-Promise: `node` "is how real machines run it". A role's grants are the only way to rows (docs/security.md), and `up` and
+Promise: `node` "is how real machines run it". A role's grants are the only way to rows (docs/operations/security.md), and `up` and
 `agent` make each node's folder for its owner alone.
 
 Steps: under the usual umask of 022, run a replica with `freshet node` on a folder that does not exist yet, and insert a row.

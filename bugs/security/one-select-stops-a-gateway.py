@@ -1,6 +1,6 @@
 """One SELECT stops a gateway's thread, with every session or subscription on it, and no timeout or hang-up ends it.
 
-Promise (docs/clients.md; promise 5): statement_timeout is as in PostgreSQL, and views stay fresh for everyone else.
+Promise (docs/guides/transactions.md; promise 5): statement_timeout is as in PostgreSQL, and views stay fresh for everyone else.
 
 Steps: a role with SELECT on one view sets statement_timeout = 1s. On the first gateway it runs strpos on two long parameters. On the
 second it filters its view by the same function. Then it hangs up. PostgreSQL answers both in milliseconds.

@@ -1,6 +1,6 @@
 """One SELECT by a role that may only read stops a source's primary, and then its successor, long after its client has gone.
 
-Promise 5 (docs/clients.md): freshness within 2 s, statement_timeout as in PostgreSQL, and a session never stops a node.
+Promise 5 (docs/guides/transactions.md): freshness within 2 s, statement_timeout as in PostgreSQL, and a session never stops a node.
 
 Steps: a reader with statement_timeout = 3s filters a table of one row by strpos on two long parameters, and then hangs up. PostgreSQL answers
 the same query in milliseconds. Another client then writes to another table of that source.

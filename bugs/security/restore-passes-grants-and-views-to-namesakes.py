@@ -1,7 +1,7 @@
 """After `restore --new-history`, grants and views of a PostgreSQL source pass to whatever has their tables', columns' and labels' names now.
 
 Promise: P76, "A grant never passes to a new object of the same name"; P69, "After any upstream DDL a view is right or fails with 55000";
-docs/postgres.md, a view "follows tables, columns and enum labels through renamings". The manual excepts only RESYNC, and not for grants.
+docs/reference/postgres-sources.md, a view "follows tables, columns and enum labels through renamings". The manual excepts only RESYNC, and not for grants.
 Steps: with this build, follow a database, make views, grant SELECT on two tables, and take a backup. Then in PostgreSQL, which is the same server throughout:
 drop one table and make another of its name; rename a table and make another of its name; rename a column and add another of its name; rename two labels.
 Restore the backup as a new history.

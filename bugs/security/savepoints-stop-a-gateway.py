@@ -1,6 +1,6 @@
 """One session of a role with no privileges makes its gateway die of memory, with settings and savepoints.
 
-Promise 7: no client or data makes a node die of memory. docs/limits.md: past a limit the error is 54000 or 53200.
+Promise 7: no client or data makes a node die of memory. docs/reference/limits.md: past a limit the error is 54000 or 53200.
 
 Steps: in a block, give a setting a new value of 900 kB and set a savepoint, up to 3,000 times. Each savepoint keeps its value.
 Expected: an error for that session, and another client's session goes on.

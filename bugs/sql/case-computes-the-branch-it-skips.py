@@ -1,4 +1,4 @@
-"""Promises 5 and 6, and docs/sql.md ("to guard an expression that can fail, put the CASE right around it").
+"""Promises 5 and 6, and docs/reference/sql.md ("to guard an expression that can fail, put the CASE right around it").
 
 A CASE computes a branch for every row of a batch as soon as one row takes it. What the other rows would give is
 thrown away, but the limit on a batch's values is not an error of one row, so it is not.

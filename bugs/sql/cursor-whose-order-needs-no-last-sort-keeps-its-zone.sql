@@ -1,4 +1,4 @@
--- Promise 6, and docs/clients.md: "Other results follow the new zone, as in PostgreSQL".
+-- Promise 6, and docs/guides/clients.md: "Other results follow the new zone, as in PostgreSQL".
 -- Any outermost ORDER BY was taken for a sort of the finished rows. PostgreSQL needs none if a window or a subquery
 -- has that order, and computes each row at its fetch. The second row is 2024-03-04 there, and was 2024-03-03 here. The last cursor is the control.
 CREATE TABLE a.t (id int PRIMARY KEY, k int, ts timestamptz);

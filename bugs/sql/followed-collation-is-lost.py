@@ -1,4 +1,4 @@
-"""Promise 6, and docs/collations.md: a statement that reads only followed databases with one default collation has
+"""Promise 6, and docs/reference/collations.md: a statement that reads only followed databases with one default collation has
 that collation, "directly or through views", so that it gives what it gives upstream.
 
 Steps: follow a database whose default is ICU's en-US, with the documents {"name": "émile"} and {"name": "Zoe"}.

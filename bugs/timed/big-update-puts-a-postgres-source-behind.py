@@ -1,6 +1,6 @@
 """An UPDATE of 3 million rows in PostgreSQL puts every view of its source half a minute behind.
 
-Promise 5, and postgres.md: Freshet follows "a transaction of any size".
+Promise 5, and docs/reference/postgres-sources.md: Freshet follows "a transaction of any size".
 Steps: follow a table of 3 million rows, and another that gets 50 commits a second. Update every row of the first in one statement.
 Expected: the other table's view is never over 2 s stale, and the first's shows the commit within 5 s. Got: 32 s for both.
 Control: CONTROL=1 follows with a subscription of PostgreSQL's instead. ROWS and MEMORY_MB set the sizes, and LAUNCHER names another build.

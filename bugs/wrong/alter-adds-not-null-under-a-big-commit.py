@@ -1,6 +1,6 @@
 """A NOT NULL column without a default is added while a big transaction is committing rows that lack it.
 
-Promise: docs/changing-views.md, "Altering a table": "NOT NULL without a default needs an empty table (23502). A transaction
+Promise: docs/guides/changing-views.md, "Altering a table": "NOT NULL without a default needs an empty table (23502). A transaction
 that inserted a row earlier can't commit it. If one gets in while the statement commits, the column is dropped again."
 Steps: one session copies 1,500,000 rows into an empty table inside a transaction, and sends COMMIT. While that commit is being
 logged, another session runs ALTER TABLE ... ADD COLUMN c int NOT NULL.

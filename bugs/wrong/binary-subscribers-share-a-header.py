@@ -1,6 +1,6 @@
 """Binary subscribers of one view get COPY's file header in the middle of their stream, or none at its start, and their driver fails.
 
-Promise: P31 (a subscription's lines sum to the view, over COPY), docs/clients.md (COPY TO takes the binary format); P34 (one reader harms no other).
+Promise: P31 (a subscription's lines sum to the view, over COPY), docs/guides/subscriptions.md (COPY TO takes the binary format); P34 (one reader harms no other).
 Steps: no fault. Several psycopg clients run COPY (SUBSCRIBE v) TO STDOUT (FORMAT binary) and read rows with the driver. They leave
   one at a time, oldest first, and a row is inserted after each has left.
 Expected: those who stay get every row. Got: a second "PGCOPY" header in front of a later row; psycopg fails or misreads it.

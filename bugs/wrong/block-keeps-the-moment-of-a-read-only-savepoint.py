@@ -1,6 +1,6 @@
 """A READ COMMITTED block that was read-only inside a savepoint reads views at that old moment for good, and stores the stale value.
 
-Promise (P13, P21, P82; clients.md): outside READ ONLY and repeatable blocks, "each statement sees the latest", and one view is
+Promise (P13, P21, P82; docs/guides/transactions.md): outside READ ONLY and repeatable blocks, "each statement sees the latest", and one view is
   "never older than one that any client has been shown". PostgreSQL ends READ ONLY with its savepoint, and reads the new value.
 Steps: BEGIN; SAVEPOINT; SET TRANSACTION READ ONLY; read a view; RELEASE. Another client updates the row and sees it in the view. The
   block, which is writable again, reads the view and copies it to a table.

@@ -1,6 +1,6 @@
 """After an error, ROLLBACK AND CHAIN or COMMIT AND CHAIN starts a block that is no longer READ ONLY, and no longer reads one moment.
 
-Promise 6 (docs/clients.md): as in PostgreSQL the chained block keeps its modes, and anything in a READ ONLY block sees
+Promise 6 (docs/guides/transactions.md): as in PostgreSQL the chained block keeps its modes, and anything in a READ ONLY block sees
 one real moment.
 
 Steps: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; an error; ROLLBACK AND CHAIN. Read a view, let another client change it,

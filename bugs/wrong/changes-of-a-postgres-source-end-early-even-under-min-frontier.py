@@ -1,6 +1,6 @@
 """freshet.changes of a PostgreSQL source leaves out acknowledged commits within the range that was asked for, without a word, even under freshet.min_frontier.
 
-Promise (P6, P23; clients.md, postgres.md): it gives the changes "for after < position <= upto", a range reads the same twice, and under
+Promise (P6, P23; docs/guides/transactions.md, docs/guides/postgres.md): it gives the changes "for after < position <= upto", a range reads the same twice, and under
   freshet.min_frontier a read waits until it reflects that frontier.
 Steps: with no fault, commit a row, take pg_current_wal_lsn() as the manual says, SET freshet.min_frontier to it, and read freshet.changes from the
   last such position up to this one. 30 times. Then read each range again.

@@ -1,6 +1,6 @@
 """After the clock has been wrong for a few seconds, views over now() are right again or say that they are stalled, and backups restore.
 
-Promise: under faults a refresh may stall and report its lag, but is never wrong. docs/operations.md: a backup can be restored.
+Promise: under faults a refresh may stall and report its lag, but is never wrong. docs/operations/backups.md: a backup can be restored.
 Steps: on a cluster made by `up`, the machine's clock is a day ahead for 3 s, and is then put right. Read a view of what is overdue, whose
 one row is due in two hours. Take a backup, and restore it with --new-history.
 Expected: the view is empty, as its query over the table is, or freshet.views says what is amiss. The backup is restored.

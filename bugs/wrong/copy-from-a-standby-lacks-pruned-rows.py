@@ -1,6 +1,6 @@
 """A table that is copied from a standby, as that catches up after its primary's crash, lacks rows for good, and the source says `streaming`.
 
-Promise: a view equals a full recomputation (promise 2); "The primary or the standby restarts: Decoding goes on" (docs/postgres.md).
+Promise: a view equals a full recomputation (promise 2); "The primary or the standby restarts: Decoding goes on" (docs/reference/postgres-sources.md).
 Steps: a table with no key has 300 equal rows. DDL has it copied afresh, and the copy takes its snapshot and waits for a lock. The primary crashes, which
   forgets the standby's feedback. Before the standby is back, 100 rows are deleted and vacuumed. (Ordinary pruning under load did the same.)
 Expected: 200 rows.

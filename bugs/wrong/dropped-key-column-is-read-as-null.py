@@ -1,6 +1,6 @@
 """A view with WHERE id IS NOT NULL goes empty, with no error, when that key column is dropped upstream.
 
-Promise: P69 (right, or fails with 55000); docs/postgres.md: a view "can't be planned, as when a column that it needs is gone".
+Promise: P69 (right, or fails with 55000); docs/reference/postgres-sources.md: a view "can't be planned, as when a column that it needs is gone".
 Steps: a view is SELECT a FROM t WHERE id IS NOT NULL. The table gets another primary key, and id is dropped.
 Expected: 55000, or the same two rows. Got: no rows.
 Control (CONTROL=1: the test is on b, which is no key, and b is dropped too): 55000.

@@ -1,6 +1,6 @@
 """freshet.changes shows a row that never existed, if it enters a publication's filter and its transaction then overwrites a long value.
 
-Promise (docs/clients.md): freshet.changes gives a source's changes, in log order.
+Promise (docs/guides/clients.md): freshet.changes gives a source's changes, in log order.
 Steps: one transaction brings a row with an out-of-line value into the filter, and then sets that value and its version.
 Expected: each row among the changes has the value of its version, or the range is refused with 72000.
 Got: the row enters with its old version and the new value. Views and tables are right.

@@ -1,7 +1,7 @@
 """In a join with a built-in table, text made from a followed enum or json falls back to C once the value has passed through a
 subquery, a window, UNION ALL, VALUES or a view.
 
-Promise 6. collations.md says that such text has the default of the database whose columns it is made from.
+Promise 6. docs/reference/collations.md says that such text has the default of the database whose columns it is made from.
 Steps: follow an English database, join a table of it to a built-in one, and take upper() of an enum's label.
 Expected: 'ÉMILE', as without the join, or an error. Got: 'éMILE'.
 """

@@ -1,6 +1,6 @@
 """After a database moves to a new cluster by pg_dump (ALTER SOURCE SET, RESYNC), a view's WHERE state = 'paid' comes to select another label.
 
-Promise: P66/P10/P69; docs/postgres.md: "A view means what it meant"; RESYNC "takes a new snapshot, whatever has become of the old history".
+Promise: P66/P10/P69; docs/reference/postgres-sources.md: "A view means what it meant"; RESYNC "takes a new snapshot, whatever has become of the old history".
 Steps: follow a database with an enum, and make a view of the 'paid' orders. Dump it and restore it into a new cluster, where the labels get
   slightly different OIDs. ALTER SOURCE SET and RESYNC. Later the enum gains a label, so the view is planned again.
 Expected: the paid orders. Got: the orders of another label, with no error.

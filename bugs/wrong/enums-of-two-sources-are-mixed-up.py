@@ -1,6 +1,6 @@
 """A view over two PostgreSQL sources comes to select another enum label in one of them, once any DDL has it planned again.
 
-Promise: P69 (after any upstream DDL a view is right or fails), P66/P10; docs/postgres.md: "A view means what it meant".
+Promise: P69 (after any upstream DDL a view is right or fails), P66/P10; docs/reference/postgres-sources.md: "A view means what it meant".
 Steps: no fault. Two clusters (regions) have the same schema; one has two more roles, so its OIDs are two higher. A view is the UNION ALL of
   each one's 'paid' orders. A varchar column that it reads is widened in one of them.
 Expected: the same rows. Got: one region's branch now gives the orders of another label, with no error.

@@ -1,6 +1,6 @@
 """An exported function gives other rows once its table has gained a column with a parameter's name.
 
-Promise: definitions.md says that the exported statements make the definitions again.
+Promise: docs/guides/definitions.md says that the exported statements make the definitions again.
 Steps: make a function of `region` over a table, and add a column `region`. Export, drop the function, and run its statement.
 Expected: it counts 1 row, as before, or the statement is refused. Got: 0, since the name now means the column.
 """

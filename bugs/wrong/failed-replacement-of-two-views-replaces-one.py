@@ -1,7 +1,7 @@
 """A transaction that replaces two views gets 55000, and yet one of them is replaced.
 
 Promise: P4 (after any error but 40003, nothing was committed), P21 (DDL commits or rolls back with its transaction) and P52.
-docs/changing-views.md: "Replacements in one transaction switch together", and of 55000: "In each case the old definition stays."
+docs/guides/changing-views.md: "Replacements in one transaction switch together", and of 55000: "In each case the old definition stays."
 Steps: one transaction replaces views x and y. While they fill, another session replaces x again (or drops it). No fault.
 Expected: the transaction gets 55000, and y keeps its old definition.
 Got: it gets 55000, and y has the new definition, for good. Half of a failed transaction stands.

@@ -1,6 +1,6 @@
 """A FETCH that times out while its rows are being sent leaves the subscription's cursor open, with those rows gone.
 
-Promise (docs/clients.md): at a closing line "the sum of the lines so far is the view at exactly that frontier", and
+Promise (docs/guides/subscriptions.md): at a closing line "the sum of the lines so far is the view at exactly that frontier", and
 "a slow reader gets merged frontiers, never a gap".
 
 Steps: declare a cursor for SUBSCRIBE on a view of 200,000 rows, with statement_timeout set. Send FETCH 150000, and be slow to read

@@ -1,6 +1,6 @@
 """After a RESYNC, the next renaming of an enum's labels silently changes what a view's literal means, or fails the view.
 
-Promise: docs/postgres.md, "A view means what it meant ... it follows tables, columns and enum labels through renamings".
+Promise: docs/reference/postgres-sources.md, "A view means what it meant ... it follows tables, columns and enum labels through renamings".
 Steps: views WHERE s = 'paid' and WHERE s = 'new'. RESYNC, of the same unchanged server. Then, in one transaction, rename 'paid' to 'settled',
   'due' to 'paid', and 'new' to 'open'.
 Expected: rows 2 and 1, as PostgreSQL's own views give. Got: row 3 with no error, and 55000 'invalid input value for enum st: "new"'.

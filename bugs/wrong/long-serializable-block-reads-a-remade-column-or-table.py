@@ -1,7 +1,7 @@
 """A SERIALIZABLE block of eight reads or more gets two answers to one query after DDL, and commits.
 
-Promise (P19, P71; clients.md): a repeatable block "sees each source's tables in one state", and "a read of a source's tables also
-  gives 40001 if an earlier one's answer has changed". changing-views.md: an open transaction that uses what was dropped gets 40001.
+Promise (P19, P71; docs/guides/transactions.md): a repeatable block "sees each source's tables in one state", and "a read of a source's tables also
+  gives 40001 if an earlier one's answer has changed". docs/guides/changing-views.md: an open transaction that uses what was dropped gets 40001.
 Steps: a block makes ten reads of a.other and one of a.t. Another client drops the column and adds it again with another default, or
   drops the empty table and makes it again with a row. The block repeats its query, stores both answers in b, and commits.
 Expected: the same answer, or 40001.

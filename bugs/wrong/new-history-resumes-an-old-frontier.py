@@ -1,6 +1,6 @@
 """A new history resumes a subscriber of the old one, if the view reads only PostgreSQL or nothing. Its rows are then wrong for good.
 
-Promise: P61 and docs/operations.md, "old frontiers are refused with 72000"; P31 and P32. docs/postgres.md: a new history "can run beside the old one".
+Promise: P61 and docs/operations/backups.md, "old frontiers are refused with 72000"; P31 and P32. docs/operations/backups.md: a new history "can run beside the old one".
 Steps: a view over a followed table, and a view of constants. Back up. Replace both views, with the same columns. Restore the backup with --new-history
 beside the old cluster. Commit in PostgreSQL. A subscriber of the old cluster moves to the new one with AFTER its last frontier, as the examples do.
 Expected: 72000, or lines that sum to the view.

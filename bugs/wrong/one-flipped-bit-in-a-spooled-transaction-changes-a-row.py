@@ -1,6 +1,6 @@
 """One flipped bit on one capture node's disk becomes a wrong row on every node, for good.
 
-Promise 2 (a view equals its query over the sources). docs/faults.md: "A fault may cost time, never a right answer", with
+Promise 2 (a view equals its query over the sources). docs/operations/faults.md: "A fault may cost time, never a right answer", with
 flipped bits among the faults. docs/internals/replication.md: "files that rot while it runs" are found.
 Steps: a transaction on PostgreSQL is big enough to be streamed before it ends, and a capture node may keep it in a file.
 Flip one bit of every such file, if there is any, and commit. (The small logical_decoding_work_mem only saves writing 64 MB.)

@@ -1,6 +1,6 @@
 """On PostgreSQL 16 and 17, writes to the logged partitions of an UNLOGGED partitioned table never reach Freshet, which says `streaming`.
 
-Promise: a view equals a full recomputation (promise 2); "A partitioned table is one table, whatever publish_via_partition_root says" (docs/postgres.md).
+Promise: a view equals a full recomputation (promise 2); "A partitioned table is one table, whatever publish_via_partition_root says" (docs/guides/postgres.md).
 Steps: CREATE UNLOGGED TABLE ... PARTITION BY, whose partitions are logged as usual. Publish all tables with publish_via_partition_root. Write to it.
   PostgreSQL 18 refuses such a parent, so this needs the programs of version 17, in FRESHET_PG17_BIN.
 Expected: the view follows. Or CREATE SOURCE refuses the table, or names it in `left_out`.

@@ -1,6 +1,6 @@
 """A read-only transaction gets two answers for a column that was added after its moment, and then dropped and added again.
 
-Promise (P24; clients.md): BEGIN READ ONLY sees one moment, and "a name that has since passed to another table or column" gives 40001.
+Promise (P24; docs/guides/transactions.md): BEGIN READ ONLY sees one moment, and "a name that has since passed to another table or column" gives 40001.
 Steps: a transaction reads a.t. Another client adds the column c with the default 1, and the transaction reads it. The other drops c and
   adds it with the default 2. The transaction reads it again.
 Expected: 1 again, or 40001.

@@ -1,8 +1,8 @@
 """A read-only transaction reads one view under two definitions, if a migration replaces it and drops what it read before.
 
-Promise (P24, P51; clients.md): BEGIN READ ONLY sees all views at one moment, and no client sees a new definition before its moment.
+Promise (P24, P51; docs/guides/transactions.md): BEGIN READ ONLY sees all views at one moment, and no client sees a new definition before its moment.
   "A table or view that was made after the moment gives 40001." This is what 36e45571 fixed, by another route.
-Steps: a transaction reads the view "price". Another client runs the migration of changing-views.md: in one transaction it replaces
+Steps: a transaction reads the view "price". Another client runs the migration of docs/guides/changing-views.md: in one transaction it replaces
   the view and drops the column, table or view that only the old definition read. The first client reads "price" and its dependent.
 Expected: the old rows, or 40001.
 Got: 100 and then 200 from "price", and 200 from its dependent, with no error and at the same frontier. No fault is needed.

@@ -1,6 +1,6 @@
 """A view gets rows of two primaries, if both were promoted at one position and the second has recycled that part of its log.
 
-Promise: docs/postgres.md, "Two standbys are both promoted: The one that Freshet has followed stays the primary while it answers."
+Promise: docs/operations/postgres-failover.md, "Two standbys are both promoted: The one that Freshet has followed stays the primary while it answers."
 Steps: two standbys are promoted after a clean stop. Freshet follows the first, which takes row 2. The second takes row 3, makes two
   checkpoints and gets a standby, which the source is then given. The second takes row 4.
 Expected: the view keeps rows 1 and 2.

@@ -1,6 +1,6 @@
 """A view that has followed the renaming of a label forgets that when the labels get new ids, and its literal means another label.
 
-Promise: docs/postgres.md, "A view means what it meant ... it follows tables, columns and enum labels through renamings".
+Promise: docs/reference/postgres-sources.md, "A view means what it meant ... it follows tables, columns and enum labels through renamings".
 Steps: a view WHERE s = 'paid' gives row 2. 'paid' is renamed and 'due' takes its name, and it still does. Then, by CASE:
   steps (the default): the type is made again with the same labels, one table to a transaction.
   twins: the view joins two sources on one database, and release 0.2.0, whose launcher OLD names, is upgraded.

@@ -1,6 +1,6 @@
 """A window that takes its order from a subquery keeps it when the view or table under that subquery changes.
 
-Promise (P10; docs/sql.md): a subquery's order reaches window functions, in views too. docs/changing-views.md: a dependent view finds
+Promise (P10; docs/reference/sql.md): a subquery's order reaches window functions, in views too. docs/guides/changing-views.md: a dependent view finds
   the columns that it uses by name, and they can't be dropped.
 Steps, with no fault: make views like SELECT id, lead(id) OVER () FROM (SELECT * FROM w ORDER BY d DESC, id) s, over a view, a table
   and a table of PostgreSQL's. Replace the view with one more column. Then drop d from each.

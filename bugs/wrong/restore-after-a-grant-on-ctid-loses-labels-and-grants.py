@@ -1,6 +1,6 @@
 """A grant on one table's ctid in PostgreSQL makes a restore take it for another table: its grants lapse, and every view of the source goes by the names of labels.
 
-Promise: docs/postgres.md: in the same database, grants and views keep their tables through any renaming since the backup, and a view follows labels; P69.
+Promise: docs/operations/backups.md: in the same database, grants and views keep their tables through any renaming since the backup, and a view follows labels; P69.
 Steps: back up. GRANT SELECT (id, ctid) ON other, as a role with column grants needs for DELETE ... WHERE ctid. Swap two labels that t uses. Restore.
 Expected: the view is PostgreSQL's, and the role still reads shop.other. Got: the view has the other row, and the role gets 42501.
 Cause: CatalogRows took the xmin of pg_attribute's row for ctid (attnum -1) as the birth, and a column grant rewrites that row. Schema.byCatalog then made a new salt, so no label had its id.

@@ -1,6 +1,6 @@
 """When PostgreSQL and Freshet are both restored, a view shows another column under its column's name.
 
-Promise: P69 (right or fails with 55000); docs/postgres.md: "a restored cluster takes a new snapshot".
+Promise: P69 (right or fails with 55000); docs/operations/backups.md: "a restored cluster takes a new snapshot".
 Steps: PostgreSQL's files are copied. A migration adds orders.discount, and the label 'refunded'. Views use them, and Freshet is backed up. PostgreSQL is restored from
   its copy, and migrations run again in another order: tax and 'disputed' first, then discount and 'refunded'. Then `restore --new-history`.
 Expected: the views show discount, and the refunded orders, or fail. Got: one shows tax, and the other the disputed orders, with no error.

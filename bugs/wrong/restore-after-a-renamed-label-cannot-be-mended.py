@@ -1,6 +1,6 @@
 """After a restore that fails a view of a renamed label, CREATE OR REPLACE can't mend it if another view reads it. And a view that names the label in a cast silently means another.
 
-Promise: docs/postgres.md: such a view "fails with 55000 until it is replaced", and its error says "Mend it with CREATE OR REPLACE". P69: right, or fails.
+Promise: docs/operations/backups.md: such a view "fails with 55000 until it is replaced", and its error says "Mend it with CREATE OR REPLACE". P69: right, or fails.
 Steps: a backup. PostgreSQL renames the label free to legacy, adds a new free, and recycles its log. Restore with --new-history. Replace each failed view with its own text.
 Expected: the view and its dependent are right again. The view with 'free'::plan shows legacy, as in PostgreSQL and at 890bf751, or fails.
 Got: 0A000 "cannot alter type of column p of materialized view plans from plan to plan because materialized view paying depends on it", so only

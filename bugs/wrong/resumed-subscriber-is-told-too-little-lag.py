@@ -2,7 +2,7 @@
 
 Promise: under faults a view reports its true lag (P47), and a notice each second "gives the lag and the reason".
 Steps: read a view through gateway 1. Pause the view store's voters, and commit another row. 12 s later, subscribe on gateway 2
-with AFTER that frontier, as clients.md advises after 1.5 s of silence. Look at the first notice that has a lag.
+with AFTER that frontier, as docs/guides/subscriptions.md advises after 1.5 s of silence. Look at the first notice that has a lag.
 Expected: 12 s or more, as gateway 1 tells its own subscriber, or a notice with no figure.
 Got: about 2,000 ms.
 """

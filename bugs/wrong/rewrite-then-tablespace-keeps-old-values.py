@@ -1,6 +1,6 @@
 """A rewrite of a table with no TOAST table, followed by a move to another tablespace, is taken for a TRUNCATE: views keep the old values for good.
 
-Promise: P69 (after any upstream DDL a view is right or fails), P66/P10; docs/postgres.md: "a rewrite ... copies it afresh".
+Promise: P69 (after any upstream DDL a view is right or fails), P66/P10; docs/reference/postgres-sources.md: "a rewrite ... copies it afresh".
 Steps: a table of fixed-width columns is followed. One migration (one transaction here; any statements between two checks do, as while
   Freshet is down) runs ALTER COLUMN cents TYPE int USING cents * 100, then moves the table and its index with SET TABLESPACE.
 Expected: the view has 100 and 200, as PostgreSQL. Got: 1 and 2, at a frontier past the migration, state `streaming`, nothing in left_out.

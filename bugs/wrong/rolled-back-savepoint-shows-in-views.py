@@ -1,6 +1,6 @@
 """Rows of a savepoint that was rolled back appear in a view, and stay there. All settings are the defaults.
 
-Promise: a view equals a full recomputation (promise 2); "a transaction of any size: follows" (docs/postgres.md).
+Promise: a view equals a full recomputation (promise 2); "a transaction of any size: follows" (docs/guides/postgres.md).
 Steps: in one transaction insert one row, set a savepoint, and insert 80 MB of rows with out-of-line values, which is a little over
   logical_decoding_work_mem. Let decoding catch up, roll back to the savepoint, and commit.
 Expected: 1 row, as in PostgreSQL.

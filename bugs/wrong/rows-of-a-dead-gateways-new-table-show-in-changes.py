@@ -1,6 +1,6 @@
 """The rows of a new table stay in freshet.changes if its gateway dies between the source's commit and the catalog's.
 
-Promise (docs/clients.md): DDL commits or rolls back with its transaction.
+Promise (docs/guides/transactions.md): DDL commits or rolls back with its transaction.
 Steps: a block creates a table and inserts a row. The controller is paused during its COMMIT, and the gateway is killed.
 Expected: the table exists with its row, or freshet.changes has no row of it.
 Got: there is no such table, and the changes show an insert into it.

@@ -1,6 +1,6 @@
 """If two schemas exchange names while a snapshot is being taken, each table gets the other's rows, for good.
 
-Promise: a view equals a full recomputation (promise 2), and "follows tables ... through renamings" (docs/postgres.md).
+Promise: a view equals a full recomputation (promise 2), and "follows tables ... through renamings" (docs/guides/postgres.md).
 Steps: the schemas `live` and `next` each have a table `prices`. While a bigger table is being copied, they exchange names, as in a blue-green release.
   After the snapshot, insert a row into each, to tell which is which.
 Expected: each of Freshet's two tables has the rows of one of PostgreSQL's.

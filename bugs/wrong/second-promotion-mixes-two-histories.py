@@ -1,6 +1,6 @@
 """After a failover to the wrong standby and then to the right one, a view keeps commits that are erased, and the source says `streaming`.
 
-Promise: docs/postgres.md, "A failover or restore erases commits that Freshet has taken: The source stops, and its views say so".
+Promise: docs/operations/postgres-failover.md, "A failover or restore erases commits that Freshet has taken: The source stops, and its views say so".
 Steps: a primary has two listed standbys. Row 2 reaches only the second before it and the primary go down. The first is promoted, and takes row 3.
   The second comes back, still a standby. The operator sees that it has more, stops the first, and promotes the second.
 Expected: the source stops, or the view has rows 1, 2 and 4 as PostgreSQL does.

@@ -1,6 +1,6 @@
 """A SELECT that is sent after a renaming has committed reads the table, or the column, that used to have the name.
 
-Promise: docs/postgres.md, "a SELECT from the source's tables need[s] no position, as they take a fresh moment"; promise 6.
+Promise: docs/guides/postgres.md, "a SELECT from the source's tables need[s] no position, as they take a fresh moment"; promise 6.
 Steps: in PostgreSQL, swap two tables by renaming them; or swap two columns' names; or add a column. Then at once SELECT on Freshet, with min_frontier set.
 Expected: PostgreSQL's answer, or an error.
 Got: the other table's rows; the other column's values; a row without the new column. The statement is bound before it waits for its moment, and not again.

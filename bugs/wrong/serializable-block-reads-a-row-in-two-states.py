@@ -1,6 +1,6 @@
 """A SERIALIZABLE block reads one row in two states, even going back, and commits with no error.
 
-Promise (P19, P71; clients.md): "Above READ COMMITTED, a read of a source's tables also gives 40001 if an earlier one's answer has
+Promise (P19, P71; docs/guides/transactions.md): "Above READ COMMITTED, a read of a source's tables also gives 40001 if an earlier one's answer has
   changed." PostgreSQL gives the same row every time.
 Steps: a block reads a row of a.t, alone or joined to b.t. Another client updates the row. The block reads it in the other way.
   The last block sums the accounts of a.t one at a time, around a transfer, and stores the total in b.

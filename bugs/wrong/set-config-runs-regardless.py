@@ -1,6 +1,6 @@
 """set_config takes effect even if its row or branch is never reached, and under EXPLAIN. A guarded current_setting fails.
 
-Promise (docs/clients.md): "SET, SET LOCAL, RESET, set_config ... work as in PostgreSQL."
+Promise (docs/guides/clients.md): "SET, SET LOCAL, RESET, set_config ... work as in PostgreSQL."
 
 Steps: the usual SELECT set_config('app.role', 'admin', false) WHERE EXISTS (...) with a condition that is false, and its relatives.
 Expected: PostgreSQL's answers, or 0A000.

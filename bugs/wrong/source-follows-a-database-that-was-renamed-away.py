@@ -1,6 +1,6 @@
 """After a database is swapped for a restored copy, a source that decodes a standby goes on showing the old one as fresh.
 
-Promise (P68, P69, P66; postgres.md): if a restore erases commits that were taken, the source stops and says so. After any upstream DDL
+Promise (P68, P69, P66; docs/operations/postgres-failover.md): if a restore erases commits that were taken, the source stops and says so. After any upstream DDL
   a view is right or fails.
 Steps: a source follows database `shop`, on a primary and its standby. A copy is restored beside it as `restored`, and is swapped in as
   usual: end the primary's sessions in `shop`, rename it to `shop_old`, rename `restored` to `shop`. The application writes to `shop`.

@@ -1,6 +1,6 @@
 """One store voter on an old copy of its own folder never moves a frontier back, also if the stores were restored since the copy.
 
-Promise 4: a frontier never moves backward, "across failover or restore". docs/operations.md: "One node's folder
+Promise 4: a frontier never moves backward, "across failover or restore". docs/operations/backups.md: "One node's folder
 may be put back at any time, one node of a group at a time."
 Steps: `backup`; more commits; copy the folder of store-1-1; `restore` the stores; more commits; put the copy back, on store-1-1 alone;
 kill and start the shard's leader, one at a time, until store-1-1 leads. (The workers are paused meanwhile, to keep the moment open.)

@@ -1,6 +1,6 @@
 """A transaction that reads at a moment finds a table empty, once another has dropped it and made it again with its rows.
 
-Promise (P24, P20; clients.md): "anything in BEGIN READ ONLY" sees "one real moment, taken at the first read", or gives 40001. DDL commits
+Promise (P24, P20; docs/guides/transactions.md): "anything in BEGIN READ ONLY" sees "one real moment, taken at the first read", or gives 40001. DDL commits
   with its transaction, so the table has its rows at every moment.
 Steps: a.t has 5 rows. A client begins READ ONLY and counts them. Another reloads the table in one transaction: DROP, CREATE, INSERT.
   The first counts again. Then the same under SERIALIZABLE, where the second read copies the rows that b.archive lacks.

@@ -1,6 +1,6 @@
 """A transaction that writes still sees, and commits, a state that never existed, if a table or column was made again after its moment.
 
-Promise (docs/clients.md, "What a read sees"; P11): one real moment. "A table that was made after the moment gives 40001, and so does a name that has
+Promise (docs/guides/transactions.md, "What a read sees"; P11): one real moment. "A table that was made after the moment gives 40001, and so does a name that has
 since passed to another table or column."
 Steps, with no fault. No shipment ever lacks its order. BEGIN ISOLATION LEVEL SERIALIZABLE, and read a view. Another client deletes the shipments, and then
 empties the orders by DROP TABLE and CREATE TABLE. The first runs INSERT INTO a.alerts SELECT the orphans, and commits.

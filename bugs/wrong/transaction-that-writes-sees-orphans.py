@@ -1,6 +1,6 @@
 """In a transaction that writes, one statement over two sources sees a state that never existed, and can commit it.
 
-Promise (docs/clients.md, "What a read sees"; P11): "several views or sources in one statement | one real moment, taken when the
+Promise (docs/guides/transactions.md, "What a read sees"; P11): "several views or sources in one statement | one real moment, taken when the
 statement starts". docs/concepts.md has this very query, as the row that must never appear.
 
 Steps, with no fault. A service inserts an order, waits for the answer, and then inserts its shipment. So no shipment ever lacks its order.

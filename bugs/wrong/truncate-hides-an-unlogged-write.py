@@ -1,6 +1,6 @@
 """One long chain of DDL on a table with no TOAST table passes for a TRUNCATE, and views miss what was written while it was unlogged.
 
-Promise: P69 (after any upstream DDL a view is right or fails); docs/postgres.md: "a rewrite ... copies it afresh".
+Promise: P69 (after any upstream DDL a view is right or fails); docs/reference/postgres-sources.md: "a rewrite ... copies it afresh".
 Steps: between two checks (one transaction here), a table of fixed-width columns is truncated, filled, made unlogged, updated, made logged,
   and moved with its index to another tablespace and back. The controls are the same chain with no TRUNCATE, and on a table with a text column.
 Expected: each view has (2, 200), as PostgreSQL. Got: the controls do. The other has (2, 2) at a later frontier, and the source is `streaming`.

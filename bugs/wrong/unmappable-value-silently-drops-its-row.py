@@ -1,6 +1,6 @@
 """A followed value that Freshet can't hold makes views and joins silently lose its row, where they should fail.
 
-Promise: P66, P10 and P71. postgres.md: such a value "makes the views that read that column fail until it is mended".
+Promise: P66, P10 and P71. docs/reference/postgres-sources.md: such a value "makes the views that read that column fail until it is mended".
 Steps, with no fault: a published table has one ordinary-looking row with such a value. The views below read that column only in a filter or as a join's key.
   KIND=array (the default): '{{1,2},{3,4}}' in an int[] column. KIND=bytes: a Latin-1 byte in a text column of an SQL_ASCII database. KIND=big: a text of 17 MB.
 Expected: PostgreSQL's rows, or an error. Got: views and one-off joins that lack the row, or (anti-joins) have it wrongly, with no error, at a current frontier.

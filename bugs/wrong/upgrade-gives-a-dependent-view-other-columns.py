@@ -1,6 +1,6 @@
 """After an upgrade from 0.1.0, or a restore of its backup, a view over a view that was once replaced keeps its meaning.
 
-Promise: P62 and P94 (a folder or backup of 0.1.0 opens with all its rows and views), P10. docs/changing-views.md: "A dependent view
+Promise: P62 and P94 (a folder or backup of 0.1.0 opens with all its rows and views), P10. docs/guides/changing-views.md: "A dependent view
 keeps its own columns, even if it was written with *, and finds those that it uses by name."
 Steps: on 0.1.0, make views, and dependents that use * or a list of aliases. CREATE OR REPLACE the inputs with a column added or moved.
 The dependents stay right. Take a backup. Then upgrade the folder, and also restore the backup with --new-history. No fault.

@@ -1,7 +1,7 @@
 """A source that has lost commits stops its views. They are never wrong.
 
 Promise: under faults refreshes "are never wrong". If a source is forced back, "views past the fork stop and say so".
-docs/faults.md says of two disks that forget that commits can be lost, but not that views then go wrong.
+docs/operations/faults.md says of two disks that forget that commits can be lost, but not that views then go wrong.
 Steps: a-3 is down while 10 rows are committed. The disks of a-1 and a-2 are then lost, and all three are started. The controller, both
 replicas and the view store still know position a:20. 15 more rows are committed, and get a:11 to a:25.
 Expected: the source refuses writes or the view stops and says why, or else the view equals the table.

@@ -1,6 +1,6 @@
 """After a move to a database with another default collation (ALTER SOURCE SET, RESYNC), a view that sorts text from no text column keeps the old one.
 
-Promise: P66/P10, P73; docs/collations.md: such text has the followed database's default, "so it gives what it gives upstream".
+Promise: P66/P10, P73; docs/reference/collations.md: such text has the followed database's default, "so it gives what it gives upstream".
 Steps: a view has min(doc ->> 'name') of a json column. The database is dumped from a C cluster into an ICU one. ALTER SOURCE SET, RESYNC.
 Expected: 'a', as PostgreSQL and the same one-off SELECT on Freshet give. Got: 'B', for good.
 Control (CONTROL=1: the view reads a text column, so it is planned again): right.

@@ -1,6 +1,6 @@
 """After two schemas swap names in PostgreSQL, a SELECT reads the old schema's table, and a view that is made then reads it for good.
 
-Promise: P69 and P23; docs/postgres.md: "a SELECT from the source's tables need[s] no position, as they take a fresh moment".
+Promise: P69 and P23; docs/guides/postgres.md: "a SELECT from the source's tables need[s] no position, as they take a fresh moment".
   The same as select-after-a-rename-reads-the-old-table, which is fixed for ALTER TABLE ... RENAME but not for ALTER SCHEMA ... RENAME.
 Steps: a blue/green deploy. live.prices is shop.prices in Freshet, and staging.prices is shop.staging_prices. One transaction swaps the two
   schemas' names. After its commit, with min_frontier set to it, SELECT from shop.prices; after another such swap, create a view over shop.prices.

@@ -1,6 +1,6 @@
 """While the standby lags, a new view over a view takes the old label, for good, if a label was renamed and its name added again.
 
-Promise: P26, P69, docs/postgres.md: a new view "goes by the primary's present names, and waits for a standby that has yet to replay a change to them".
+Promise: P26, P69, docs/reference/postgres-sources.md: a new view "goes by the primary's present names, and waits for a standby that has yet to replay a change to them".
 Steps: the standby is 6 s behind. Rename the label 'pro' to 'legacy', and ADD VALUE 'pro'. Create a view WHERE plan = 'pro' over a view of that table.
 Expected: CREATE waits, and the view has the new 'pro' row, 3. Got: it returns in 1 s, and the view has the 'legacy' row, 2, where its query gives 3.
 Cause: new in d03bcb31, by reading. PostgresSources.isRelabelled (line 184) drops the present labels that the old type lacks, so (free, legacy, pro) passes for (free, pro).

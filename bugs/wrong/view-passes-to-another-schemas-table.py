@@ -1,6 +1,6 @@
 """With a schema for each tenant, the view of a dropped tenant's table comes to show the rows of the next tenant that is created.
 
-Promise: P69 (right or fails); docs/postgres.md: "If two schemas have a table of one name, the one outside `public` is called `schema_name`".
+Promise: P69 (right or fails); docs/reference/postgres-sources.md: "If two schemas have a table of one name, the one outside `public` is called `schema_name`".
 Steps: no fault. acme.orders and bolt.orders are followed: as shop.orders (not acme_orders) and shop.bolt_orders. A view reads acme's.
   DROP SCHEMA acme: the view fails with 55000, rightly. Later the schema cord is made, with its own orders.
 Expected: that is shop.cord_orders, and the view goes on failing. Got: it is shop.orders, and acme's view shows cord's rows to its readers.

@@ -1,6 +1,6 @@
 """A view that names an upstream enum (enum_range, a cast) but reads no column of that type keeps the old labels for good.
 
-Promise: P69, P66/P10; docs/postgres.md: "an enum gains a label: follows, and plans the views that depend on it again".
+Promise: P69, P66/P10; docs/reference/postgres-sources.md: "an enum gains a label: follows, and plans the views that depend on it again".
 Steps: no fault. A view counts events for each label of enum_range(NULL::state); the events hold the label as text. The enum gains a label.
 Expected: a row for the new label, as PostgreSQL's view and the same one-off SELECT on Freshet give. Got: none, ever. Also seen: a view with
   `text_column::state` fails with 22P02 for the new label, and 'ok'::mood keeps its old name after RENAME VALUE.

@@ -21,7 +21,7 @@ import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run, as named values that docs/benchmark.md describes. A run with a wrong answer has no figures. */
+/** The result of a run, as named values that docs/reference/benchmark.md describes. A run with a wrong answer has no figures. */
 public final class Report {
     private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
     private final List<String> wrongAnswers;

@@ -19,7 +19,8 @@ final class Metrics {
     /** Those that the dashboard, the alerts and the manual speak of. */
     static Set<String> named() throws IOException {
         Set<String> names = new TreeSet<>();
-        for (String file : List.of("deploy/grafana-dashboard.json", "deploy/alerts.yml", "docs/monitoring.md")) {
+        for (String file :
+                List.of("deploy/grafana-dashboard.json", "deploy/alerts.yml", "docs/operations/monitoring.md")) {
             names.addAll(in(Files.readString(Program.ROOT.resolve(file))));
         }
         return names;
