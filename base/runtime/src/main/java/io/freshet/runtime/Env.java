@@ -39,6 +39,11 @@ public interface Env extends Executor {
         return new MembershipWatch(this, task);
     }
 
+    /** The name of the build that this process runs. */
+    default String build() {
+        return ThisBuild.NAME;
+    }
+
     /** This node, as it was when it started. */
     NodeSpec self();
 

@@ -30,6 +30,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public String build() {
+        return loop.build();
+    }
+
+    @Override
     public NodeSpec self() {
         return loop.self();
     }

@@ -1,5 +1,6 @@
 package io.freshet.cli;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.cli.command.RootCommand;
 
 /** The entry point of {@code ./freshet}. */
@@ -7,6 +8,7 @@ public final class Freshet {
     private Freshet() {}
 
     public static void main(String[] args) {
-        System.exit(RootCommand.execute(args));
+        ClusterVersion.startAtOldest();
+System.exit(RootCommand.execute(args));
     }
 }

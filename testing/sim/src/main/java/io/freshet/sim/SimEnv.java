@@ -50,6 +50,11 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
+    public String build() {
+        return process.build.name();
+    }
+
+    @Override
     public NodeSpec self() {
         return process.node.spec();
     }

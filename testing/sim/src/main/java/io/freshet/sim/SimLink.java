@@ -1,5 +1,6 @@
 package io.freshet.sim;
 
+import io.freshet.runtime.config.LinkVersion;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.net.Link;
@@ -18,6 +19,7 @@ final class SimLink<O, I> implements Link<O> {
     private final Pipe out;
     private final Codec<O> outgoing;
     private final Codec<I> incoming;
+private final LinkVersion version;
     // What has left the pipe but not reached the listener, because the process was still catching up after a pause.
     private final Queue<Runnable> arrived = new ArrayDeque<>();
     private Listener<I> listener = _ -> {};
@@ -29,6 +31,7 @@ final class SimLink<O, I> implements Link<O> {
         this.out = out;
         this.outgoing = outgoing;
         this.incoming = incoming;
+this.version = new LinkVersion(env.current().version(), out::send);
         env.links.add(this);
         out.reverse().deliverTo(this);
     }
@@ -58,7 +61,7 @@ final class SimLink<O, I> implements Link<O> {
             byte[] bytes = outgoing.encode(message);
             Check.that(bytes.length <= MAX_MESSAGE_BYTES, "a message of %d bytes is too big", bytes.length);
             env.account(usage -> usage.sent(bytes.length));
-            out.send(bytes);
+            version.send(bytes);
         }
     }
 
@@ -112,7 +115,7 @@ final class SimLink<O, I> implements Link<O> {
 
     void receive(byte[] message) {
         env.account(usage -> usage.received(message.length));
-        arrived.add(() -> listener.onMessage(incoming.decode(message)));
+        arrived.add(message.length == 0 ? version::marked : () -> listener.onMessage(incoming.decode(message)));
         env.run(this::drain);
     }
 

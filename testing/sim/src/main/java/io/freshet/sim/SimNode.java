@@ -1,5 +1,9 @@
 package io.freshet.sim;
 
+import org.slf4j.LoggerFactory;
+import io.freshet.runtime.config.VersionException;
+import io.freshet.runtime.admin.Build;
+import io.freshet.core.Versions;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Uptime;
@@ -32,7 +36,8 @@ public final class SimNode {
     private Usage.Prices prices = Usage.Prices.USUAL;
     private @Nullable ClusterConfig file;
     private @Nullable NodeSpec spec;
-    private boolean retired;
+    private Build build = new Build("simulated", Versions.OF_THIS_BUILD);
+private boolean retired;
     private boolean powered = true;
     private long clockErrorMicros;
     private long sleptMicros;
@@ -75,8 +80,12 @@ public final class SimNode {
     /** Kills the process if it is running, and starts the same program again on whatever the disk holds. */
     public void restart() {
         kill();
-        if (!retired) {
-            start(Check.notNull(program, "the program of " + name()));
+        try {
+            if (!retired) {
+                start(Check.notNull(program, "the program of " + name()));
+            }
+        } catch (VersionException e) {
+            LoggerFactory.getLogger(SimNode.class).info("{} doesn't start: {}", name, e.getMessage());
         }
     }
 
@@ -90,6 +99,11 @@ public final class SimNode {
     public void keepFile(ClusterConfig kept) {
         file = kept;
         spec = null;
+    }
+
+    /** From now on the node's processes take themselves for this build. One that is too old for the cluster stops, or doesn't start. */
+    public void install(Build installed) {
+        build = installed;
     }
 
     /** What the program returned when it was last started. */
@@ -178,7 +192,11 @@ public final class SimNode {
         return process == null ? 0 : process.links();
     }
 
-    ClusterConfig file() {
+    Build build() {
+return build;
+}
+
+ClusterConfig file() {
         return file == null ? simulation.config() : file;
     }
 

@@ -1,5 +1,8 @@
 package io.freshet.sim;
 
+import io.freshet.runtime.real.FolderFormat;
+import io.freshet.runtime.config.VersionException;
+import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.disk.DiskException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,7 +24,8 @@ final class SimProcess {
 
     final Simulation simulation;
     final SimNode node;
-    final CurrentConfig config;
+    final Build build;
+final CurrentConfig config;
     final SimPool pool;
     final MeterRegistry metrics = new CompositeMeterRegistry();
     final Map<String, SimEnv.Server<?, ?>> servers = new LinkedHashMap<>();
@@ -38,7 +42,9 @@ final class SimProcess {
         this.simulation = simulation;
         this.node = node;
         this.random = random;
-        this.config = new CurrentConfig(node.file());
+        this.build = node.build();
+        this.config = new CurrentConfig(node.file(), build.versions(), _ -> {});
+        FolderFormat.follow(node.disk(), config.version());
         this.nanoOrigin = random.nextLong(1L << 50);
         this.pool = new SimPool(this);
         var _ = config.listen(this::breakLinksToMovedNodes);
@@ -120,7 +126,7 @@ final class SimProcess {
         simulation.scheduler().runAs(thread, () -> {
             try {
                 code.run();
-            } catch (DiskException e) {
+            } catch (DiskException | VersionException e) {
                 LOG.info("{} stops: {}", node.name(), e.getMessage());
                 node.kill();
             }

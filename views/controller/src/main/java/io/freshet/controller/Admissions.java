@@ -1,5 +1,7 @@
 package io.freshet.controller;
 
+import io.freshet.runtime.config.VersionException;
+import io.freshet.runtime.config.SpokenVersion;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.core.SqlException;
@@ -107,7 +109,8 @@ final class Admissions {
         Membership next;
         try {
             next = current.apply(request.call().change());
-        } catch (IllegalArgumentException e) {
+            SpokenVersion.require(next.spokenVersion(), env.current().version().own());
+        } catch (IllegalArgumentException | VersionException e) {
             request.reply()
                     .accept(new ControllerCalls.Rejected(
                             new SqlException(SqlState.INVALID_PARAMETER_VALUE, String.valueOf(e.getMessage()))

@@ -45,7 +45,7 @@ public final class WorkerNode implements Node {
         this.logs = SourceChanges.connect(env);
         this.budget = new StateBudget(env.config().get(ClusterSetting.WORKER_MEMORY_BYTES));
         this.checkpoints = new Checkpoints(env.disk());
-        this.id = new WorkerId(env.self().name(), env.random().nextLong());
+        this.id = new WorkerId(env.self().name(), env.random().nextLong(), env.build());
         this.health = new HealthMeter(env, () -> !tasks.isEmpty());
         Cadence cadence = Cadence.of(env.config());
         this.controller = new LeaderLink<>(

@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
 final class ChoiceShape implements Shape {
     private static final int HASH_MASK = (1 << 28) - 1;
 
-    private record Case(long tag, Object key, @Nullable Shape body) {}
+    private record Case(long tag, Shape body) {}
+
+    /** A constant of an enum, of which the tag says all. */
+    private record Constant(Object value) implements Shape {
+        @Override
+        public void write(@Nullable Object same, Output out) {}
+
+        @Override
+        public Object read(Input in) {
+            return value;
+        }
+    }
 
     private final Class<?> type;
     /** Keyed by the record's class, or by the enum constant. */
@@ -33,7 +44,7 @@ final class ChoiceShape implements Shape {
         if (choice.isEnum()) {
             for (Object constant : choice.getEnumConstants()) {
                 String name = ((Enum<?>) constant).name();
-                add(choice.getSimpleName() + "." + name, fieldOf(choice, name), constant, null);
+                add(choice.getSimpleName() + "." + name, fieldOf(choice, name), constant, new Constant(constant));
             }
         } else if (choice.isRecord()) {
             add(choice.getSimpleName(), choice, choice, Shapes.of(choice));
@@ -46,10 +57,10 @@ final class ChoiceShape implements Shape {
         }
     }
 
-    private void add(String name, AnnotatedElement declared, Object key, @Nullable Shape body) {
+    private void add(String name, AnnotatedElement declared, Object key, Shape body) {
         Tag tag = Check.notNull(declared.getAnnotation(Tag.class), "the @Tag of " + name);
         long hashed = (tag.formerly().isEmpty() ? name : tag.formerly()).hashCode() & HASH_MASK;
-        Case added = new Case(tag.value(), key, body);
+        Case added = new Case(tag.value(), HeldBackShape.of(body, declared));
         if (byKey.put(key, added) == null) {
             Check.that(byTag.put(added.tag, added) == null, "two cases of %s share the tag of %s", type, name);
             Check.that(byTag.put(hashed, added) == null, "two cases of %s share the hash of %s", type, name);
@@ -69,9 +80,7 @@ final class ChoiceShape implements Shape {
         Object key = requireNonNull(value, type.getName()) instanceof Enum<?> ? value : value.getClass();
         Case found = requireNonNull(byKey.get(key));
         out.writeUnsigned(found.tag);
-        if (found.body != null) {
-            found.body.write(value, out);
-        }
+        found.body.write(value, out);
     }
 
     @Override
@@ -80,6 +89,6 @@ final class ChoiceShape implements Shape {
         if (found == null) {
             throw new CodecException("a kind of " + type.getSimpleName() + " that this version doesn't know");
         }
-        return found.body == null ? found.key : found.body.read(in);
+        return found.body.read(in);
     }
 }

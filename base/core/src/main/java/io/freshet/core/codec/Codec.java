@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
  * {@code long[]}, in any nesting. Only what is marked {@code @Nullable} may be null.
  *
  * <p>Each case of an enum or a sealed interface has a {@link Tag}. Old bytes stay readable when a case is added, or a
- * {@code @Nullable} field to the end of a record, and old readers skip such a field. Any other change needs a new version
- * of the file or protocol.
+ * {@code @Nullable} field to the end of a record, and old readers skip such a field. Either needs a {@link Since}, and
+ * no other change is allowed.
  */
 public final class Codec<T> {
     private final Class<T> type;

@@ -91,6 +91,17 @@ public final class AdminClient {
         return starts;
     }
 
+    /** What each node that answers runs. Only ask those that speak a cluster version. */
+    public Map<String, Build> builds(List<String> nodes, Duration timeout) {
+        Map<String, Build> builds = new LinkedHashMap<>();
+        ask(nodes, new AdminMessages.GetBuild(), timeout).forEach((node, outcome) -> {
+            if (outcome instanceof Outcome.Done(AdminMessages.Runs(Build build))) {
+                builds.put(node, build);
+            }
+        });
+        return builds;
+    }
+
     /** What the nodes that answer in time have counted. */
     public List<Readings> readings(Duration timeout) {
         List<Readings> all = new ArrayList<>();

@@ -33,6 +33,9 @@ final class AdminMessages {
     @Tag(11)
     record GetStart() implements Request {}
 
+    @Tag(12)
+    record GetBuild() implements Request {}
+
     sealed interface Fault extends Request {}
 
     @Tag(5)
@@ -53,7 +56,7 @@ final class AdminMessages {
 
     sealed interface Reply {}
 
-    /** @param format that of the folders which the node's release writes; null before 4 */
+    /** @param format that of its folder, which since 5 is the cluster version; null before 4 */
     @Tag(1)
     record Status(long pid, NodeStatus status, @Nullable Integer format) implements Reply {}
 
@@ -71,4 +74,7 @@ final class AdminMessages {
 
     @Tag(6)
     record Start(long id) implements Reply {}
+
+    @Tag(7)
+    record Runs(Build build) implements Reply {}
 }

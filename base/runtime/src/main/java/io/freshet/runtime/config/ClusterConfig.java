@@ -1,5 +1,6 @@
 package io.freshet.runtime.config;
 
+import io.freshet.core.Versions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards may be null until the first change; see {@link #shardMap}
  * @param moves see {@link Membership}
  * @param restores see {@link Membership}
+ * @param clusterVersion see {@link Membership}
  */
 public record ClusterConfig(
         int version,
@@ -52,7 +54,8 @@ public record ClusterConfig(
         List<NodeSpec> nodes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restores) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restores,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterVersion) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -73,12 +76,13 @@ public record ClusterConfig(
         }
         settings = settings == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(settings));
         nodes = List.copyOf(nodes);
+clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : clusterVersion;
     }
 
     /** A new cluster's file. */
     public ClusterConfig(
             int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
-        this(version, secret, allowFaults, settings, null, 0, nodes, null, null, null);
+        this(version, secret, allowFaults, settings, null, 0, nodes, null, null, null, Versions.OF_THIS_BUILD.newest());
     }
 
     /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
@@ -127,13 +131,13 @@ public record ClusterConfig(
      * views with one command. Turn it on only for a trial cluster. See journal/fault-checker.md.
      */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores);
+        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores, clusterVersion);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
         return new ClusterConfig(
-                version, secret, allowFaults, settings, layout, epoch, newNodes, shards, moves, restores);
+                version, secret, allowFaults, settings, layout, epoch, newNodes, shards, moves, restores, clusterVersion);
     }
 
     /** This cluster with the nodes of another epoch. */
@@ -148,17 +152,22 @@ public record ClusterConfig(
                 membership.nodes(),
                 membership.shards(),
                 membership.moves(),
-                membership.restores());
+                membership.restores(), membership.clusterVersion());
     }
 
     /** The nodes and their epoch. */
     public Membership membership() {
-        return new Membership(epoch, nodes, shardMap(), moves, restores);
+        return new Membership(epoch, nodes, shardMap(), moves, restores, clusterVersion);
+    }
+
+    /** The cluster version, as of this epoch. A process may know of a higher one: see {@link SpokenVersion}. */
+    public int spokenVersion() {
+        return Objects.requireNonNullElse(clusterVersion, Versions.FIRST);
     }
 
     /** This cluster with another wish for its machines and nodes. */
     public ClusterConfig withLayout(Blueprint wanted) {
-        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves, restores);
+        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves, restores, clusterVersion);
     }
 
     /** Whether {@code freshet up} runs every node on this machine, and no agent does. */
@@ -170,7 +179,7 @@ public record ClusterConfig(
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores);
+        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores, clusterVersion);
     }
 
     /** This cluster as founded now. That is a third opinion, if its machines' clocks disagree when it first starts. */
@@ -191,7 +200,7 @@ public record ClusterConfig(
                 nodes,
                 ShardMap.gathering(nodes),
                 moves,
-                restores);
+                restores, clusterVersion);
     }
 
     /** A setting's value, or its default. */

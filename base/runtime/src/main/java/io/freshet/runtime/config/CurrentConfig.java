@@ -1,5 +1,8 @@
 package io.freshet.runtime.config;
 
+import java.util.function.IntConsumer;
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.Versions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -7,10 +10,26 @@ import java.util.Set;
 /** One process's {@link ClusterConfig}, whose membership only moves forward. Any thread may use it. */
 public final class CurrentConfig {
     private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private final SpokenVersion version;
     private volatile ClusterConfig config;
 
+    /**
+     * That of a real process.
+     *
+     * @throws VersionException if this build doesn't speak the file's cluster version
+     */
     public CurrentConfig(ClusterConfig file) {
+        this(file, Versions.OF_THIS_BUILD, ClusterVersion::raiseTo);
+    }
+
+    /** That of a process whose build speaks these versions. {@code allow} is told of each that it comes to speak. */
+    public CurrentConfig(ClusterConfig file, Versions own, IntConsumer allow) {
         this.config = file;
+        this.version = new SpokenVersion(file.spokenVersion(), own, allow);
+    }
+
+    public SpokenVersion version() {
+        return version;
     }
 
     public ClusterConfig get() {
@@ -20,6 +39,7 @@ public final class CurrentConfig {
     /** Takes whatever is later in the membership than in the one in hand, and tells the listeners. */
     public synchronized void adopt(Membership membership) {
         if (membership.isNewsTo(config.membership())) {
+version.hear(membership.spokenVersion());
             config = config.with(config.membership().merge(membership));
             List.copyOf(listeners).forEach(Runnable::run);
         }

@@ -1,5 +1,6 @@
 package io.freshet.runtime.config;
 
+import io.freshet.core.Versions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,15 +17,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param moves how often one of the controller's own voters has been given an address without it; null for never
  * @param restores how often the view stores have been ordered to begin again, empty; null for never
+ * @param clusterVersion see {@link Versions}; null for the first
  */
 public record Membership(
         long epoch,
         List<NodeSpec> nodes,
         ShardMap shards,
         @Nullable Long moves,
-        @Nullable Long restores) {
+        @Nullable Long restores, @Nullable Integer clusterVersion) {
     /** Earlier than every change. */
-    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null, null);
+    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null, null, null);
 
     /**
      * A change that is safe to make twice.
@@ -33,23 +35,29 @@ public record Membership(
      * @param drain members that are to hand their work over, after which the controller removes them
      * @param remove members that leave at once
      * @param restores what the membership's count of them is raised to, if it is lower
+     * @param clusterVersion likewise
      */
-    public record Change(List<NodeSpec> join, List<String> drain, List<String> remove, long restores) {
+    public record Change(List<NodeSpec> join, List<String> drain, List<String> remove, long restores, int clusterVersion) {
         public static Change joining(List<NodeSpec> nodes) {
-            return new Change(nodes, List.of(), List.of(), 0);
+            return new Change(nodes, List.of(), List.of(), 0, 0);
         }
 
         public static Change draining(List<String> names) {
-            return new Change(List.of(), names, List.of(), 0);
+            return new Change(List.of(), names, List.of(), 0, 0);
         }
 
         public static Change removing(List<String> names) {
-            return new Change(List.of(), List.of(), names, 0);
+            return new Change(List.of(), List.of(), names, 0, 0);
         }
 
         /** Orders one more restore of the view stores than this membership has had. */
         public static Change restoringStoresAfter(Membership known) {
-            return new Change(List.of(), List.of(), List.of(), known.restoreCount() + 1);
+            return new Change(List.of(), List.of(), List.of(), known.restoreCount() + 1, 0);
+        }
+
+        /** There is no way back: a node whose build doesn't speak the version stops when it hears of it. */
+        public static Change raisingTo(int clusterVersion) {
+            return new Change(List.of(), List.of(), List.of(), 0, clusterVersion);
         }
     }
 
@@ -76,7 +84,8 @@ public record Membership(
         change.remove().forEach(next::remove);
         List<NodeSpec> after = List.copyOf(next.values());
         boolean restoring = change.restores() > restoreCount();
-        if (after.equals(nodes) && !restoring) {
+        boolean raising = change.clusterVersion() > spokenVersion();
+if (after.equals(nodes) && !restoring && !raising) {
             return this;
         }
         requireOwnAddresses(after);
@@ -84,12 +93,12 @@ public record Membership(
         require(
                 ShardMap.shardsOf(after).containsAll(shards.shards()),
                 "a shard that has views must be drained, not removed");
-        return new Membership(epoch + 1, after, shards, moves, restoring ? Long.valueOf(change.restores()) : restores);
+        return new Membership(epoch + 1, after, shards, moves, restoring ? Long.valueOf(change.restores()) : restores, raising ? Integer.valueOf(change.clusterVersion()) : clusterVersion);
     }
 
     /** The next membership, with the same nodes. */
     public Membership with(ShardMap next) {
-        return new Membership(epoch + 1, nodes, next, moves, restores);
+        return new Membership(epoch + 1, nodes, next, moves, restores, clusterVersion);
     }
 
     /**
@@ -104,8 +113,7 @@ public record Membership(
                 epoch,
                 apply(Change.joining(List.of(voter))).nodes,
                 shards,
-                Math.max(moveCount(), knownMoves) + 1,
-                restores);
+                Math.max(moveCount(), knownMoves) + 1, restores, clusterVersion);
     }
 
     /** Rises with every epoch and every move. */
@@ -130,7 +138,12 @@ public record Membership(
         List<NodeSpec> merged = later.nodes.stream()
                 .map(node -> voters.getOrDefault(node.name(), node))
                 .toList();
-        return new Membership(later.epoch, merged, later.shards, moved.moves, later.restores);
+        return new Membership(later.epoch, merged, later.shards, moved.moves, later.restores, later.clusterVersion);
+    }
+
+    /** The cluster version. */
+    public int spokenVersion() {
+        return clusterVersion == null ? Versions.FIRST : clusterVersion;
     }
 
     public long restoreCount() {

@@ -5,7 +5,8 @@ import io.freshet.core.codec.Codec;
 /**
  * A named kind of conversation between nodes. Keep each one in a constant.
  *
- * @param version raised with every change to the messages; nodes that disagree on it refuse each other's links
+ * @param version nodes that disagree on it refuse each other's links, so a released one stays. Messages grow by {@link
+ *     io.freshet.core.codec.Since}, and a new conversation is served beside the old.
  * @param <Q> what the side that opens a link sends
  * @param <R> what the side that serves it sends
  */

@@ -1,5 +1,9 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.config.SpokenVersion;
+import io.freshet.core.Versions;
 import io.freshet.runtime.disk.Inheritance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,11 +15,11 @@ import java.util.stream.Stream;
 
 /**
  * The version of everything in a node's folder, kept as the name of an empty file, which no torn write or flipped bit
- * can change. A build opens no later version than it writes, so it never misreads another's data.
+ * can change. It is the cluster version that the node has spoken, whichever build ran it, so the earlier build opens the folder
+ * until the version is raised. A build opens no later version than it speaks, so it never misreads another's data.
  */
 public final class FolderFormat {
-    /** Raise it with any change to a stored format that this build's readers could not take both ways. */
-    public static final int VERSION = 5;
+    private static final Versions OWN = Versions.OF_THIS_BUILD;
 
     /** This build reads the files of every version since this one as they are, and replaces them as it goes on. */
     private static final int OLDEST = 2;
@@ -47,23 +51,43 @@ public final class FolderFormat {
                     .toList();
         }
         if (names.isEmpty()) {
-            new FolderDisk(folder).open(PREFIX + VERSION).close();
-        } else if (!names.contains(PREFIX + VERSION)) {
+            new FolderDisk(folder).open(PREFIX + OWN.oldest()).close();
+} else if (IntStream.rangeClosed(OWN.oldest(), OWN.newest()).noneMatch(own -> names.contains(PREFIX + own))) {
             String found = names.stream()
                     .filter(name -> name.startsWith(PREFIX))
                     .map(name -> name.substring(PREFIX.length()))
                     .findFirst()
                     .orElse(UNSTAMPED);
-            if (IntStream.range(OLDEST, VERSION).mapToObj(Integer::toString).anyMatch(found::equals)) {
+            if (IntStream.range(OLDEST, OWN.oldest()).mapToObj(Integer::toString).anyMatch(found::equals)) {
                 FolderDisk disk = new FolderDisk(folder);
                 if (Integer.parseInt(found) < FIRST_TRUSTED) {
                     Inheritance.mark(disk);
                 }
-                disk.rename(PREFIX + found, PREFIX + VERSION);
+                disk.rename(PREFIX + found, PREFIX + OWN.oldest());
                 return;
             }
             throw new IOException(folder + " holds data of format " + found + ", and this build reads formats " + OLDEST
-                    + " to " + VERSION + ": run the version of Freshet that wrote it");
+                    + " to " + OWN.newest() + ": run the version of Freshet that wrote it");
         }
+    }
+
+    /** Tells the process of the version that its folder has, and from now on stamps the folder before the process speaks a higher one. */
+    public static void follow(Disk disk, SpokenVersion spoken) {
+        spoken.hear(stampOf(disk));
+        spoken.stampWith(version -> {
+            int stamp = stampOf(disk);
+            if (stamp < version) {
+disk.open(PREFIX + stamp).close();
+                disk.rename(PREFIX + stamp, PREFIX + version);
+            }
+        });
+    }
+
+    private static int stampOf(Disk disk) {
+        return disk.list("").stream()
+                .filter(name -> name.matches(PREFIX + "\\d{1,9}"))
+                .mapToInt(name -> Integer.parseInt(name.substring(PREFIX.length())))
+                .max()
+                .orElse(Versions.FIRST);
     }
 }

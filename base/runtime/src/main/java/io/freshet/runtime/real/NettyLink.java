@@ -1,5 +1,8 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.config.VersionException;
+import io.freshet.runtime.config.LinkVersion;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.net.Link;
@@ -38,6 +41,7 @@ final class NettyLink<O, I> implements Link<O> {
     private final Codec<O> outgoing;
     private final Codec<I> incoming;
     private final boolean immuneToCuts;
+private final LinkVersion version;
     private final Queue<byte[]> unsent = new ArrayDeque<>();
     private final Queue<Runnable> undelivered = new ArrayDeque<>();
     private Listener<I> listener = _ -> {};
@@ -60,6 +64,7 @@ final class NettyLink<O, I> implements Link<O> {
         this.outgoing = outgoing;
         this.incoming = incoming;
         this.immuneToCuts = immuneToCuts;
+this.version = new LinkVersion(env.current().version(), this::queue);
     }
 
     @Override
@@ -75,8 +80,7 @@ final class NettyLink<O, I> implements Link<O> {
         }
         byte[] body = outgoing.encode(message);
         Check.that(body.length <= MAX_MESSAGE_BYTES, "a message to %s is too big", peer);
-        unsent.add(body);
-        unsentBytes += Integer.BYTES + body.length;
+        version.send(body);
         if (unsentBytes >= EARLY_FLUSH_BYTES) {
             flush();
         } else if (!flushScheduled) {
@@ -86,6 +90,11 @@ final class NettyLink<O, I> implements Link<O> {
                 flush();
             });
         }
+    }
+
+    private void queue(byte[] frame) {
+        unsent.add(frame);
+        unsentBytes += Integer.BYTES + frame.length;
     }
 
     @Override
@@ -249,7 +258,14 @@ final class NettyLink<O, I> implements Link<O> {
     private final class Reader extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-            if (open) {
+            if (!open) {
+                return;
+            }
+            if (!frame.isReadable()) {
+                version.marked();
+            } else if (version.isPeerTooOld()) {
+                throw new IllegalStateException("it speaks a cluster version that this build no longer does");
+            } else {
                 I message = incoming.decode(frame.nioBuffer());
                 deliver(() -> listener.onMessage(message));
             }
@@ -265,6 +281,10 @@ final class NettyLink<O, I> implements Link<O> {
             if (cause instanceof Error error) {
                 env.run(() -> {
                     throw error;
+                });
+            } else if (cause instanceof VersionException || cause instanceof DiskException) {
+                env.run(() -> {
+                    throw (RuntimeException) cause;
                 });
             } else if (!(cause instanceof IOException)) {
                 LOG.warn(

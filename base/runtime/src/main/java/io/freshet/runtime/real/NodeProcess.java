@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.config.VersionException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -73,6 +74,7 @@ public final class NodeProcess implements AutoCloseable {
         AdminService admin = new AdminService(door, main, host, host.metrics);
         try {
             FolderFormat.check(folder);
+FolderFormat.follow(disk, host.current.version());
             disk.clearScratch();
             listen(host, door);
         } catch (IOException e) {
@@ -158,6 +160,8 @@ public final class NodeProcess implements AutoCloseable {
         try {
             if (failure instanceof DiskException) {
                 LOG.error("Stopping: {}. Mend or free the disk, and start the node again.", failure.getMessage());
+            } else if (failure instanceof VersionException) {
+                LOG.error("Stopping: {}.", failure.getMessage());
             } else {
                 LOG.error(
                         "Stopping after an unexpected failure. Nothing acknowledged is lost. Start the node again and, unless"

@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.core.Versions;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -299,7 +300,7 @@ class NodeProcessTest {
                         "worker-1",
                         new AdminClient.Report(ProcessHandle.current().pid(), status)));
         assertThat(admin.firstFormat(List.of("worker-2", "worker-1"), ofSeconds(20)))
-                .contains(FolderFormat.VERSION);
+                .contains(Versions.OF_THIS_BUILD.newest());
         assertThat(admin.firstFormat(List.of("worker-2"), ofSeconds(20))).isEmpty();
         assertThatThrownBy(admin::heal).hasMessageContaining("--allow-faults");
         assertThatThrownBy(() -> admin.lag("worker-2", Duration.ZERO)).hasMessage("worker-2 is not answering");

@@ -165,7 +165,7 @@ public final class NodeProcesses {
     }
 
     /** In a container nobody may reap an orphan, so a zombie whose other threads are gone counts as ended. */
-    private static boolean hasEnded(ProcessHandle process) {
+    public static boolean hasEnded(ProcessHandle process) {
         try {
             String status = Files.readString(proc(process.pid(), "status"));
             return !process.isAlive() || (status.contains("State:\tZ") && status.matches("(?s).*Threads:\t[01]\n.*"));

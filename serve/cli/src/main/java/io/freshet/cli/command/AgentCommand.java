@@ -1,5 +1,7 @@
 package io.freshet.cli.command;
 
+import io.freshet.runtime.config.SpokenVersion;
+import io.freshet.core.Versions;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Agent;
 import java.io.IOException;
@@ -20,10 +22,16 @@ final class AgentCommand extends ClusterCommand {
             description = "This machine in the cluster file. The default is found by its name or address.")
     private @Nullable String machine;
 
+    @Option(names = "--check", description = "Only check that this release accepts the cluster file and speaks its version.")
+    private boolean onlyChecks;
+
     @Override
     void run() throws IOException {
         LocalCluster cluster = cluster();
-        cluster.config().checked();
+        SpokenVersion.require(cluster.config().checked().spokenVersion(), Versions.OF_THIS_BUILD);
+        if (onlyChecks) {
+            return;
+        }
         try (Agent agent = new Agent(cluster, machine, out())) {
             Runtime.getRuntime().addShutdownHook(new Thread(agent::stopNodes));
             agent.run();

@@ -1,5 +1,6 @@
 package io.freshet.cli.command;
 
+import io.freshet.runtime.config.VersionException;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
@@ -43,6 +44,7 @@ public final class RootCommand {
             ApplyCommand.class,
             DrainCommand.class,
             RestartCommand.class,
+VersionsCommand.class,
             NodeCommand.class,
             CertificateCommand.class,
             ReplaceCommand.class,
@@ -106,7 +108,7 @@ public final class RootCommand {
         return switch (e) {
             case CompletionException _, UncheckedIOException _ when e.getCause() != null -> describe(e.getCause());
             case FileSystemException file when file.getReason() == null -> file.getMessage() + ": " + reasonOf(file);
-            case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _ ->
+            case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _, VersionException _ ->
                 Objects.requireNonNullElse(e.getMessage(), e.toString());
             default -> e.toString();
         };

@@ -1,5 +1,8 @@
 package io.freshet.cli.machines;
 
+import io.freshet.runtime.real.ProcessImage;
+import java.nio.file.Path;
+import java.util.Optional;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -27,12 +30,15 @@ import org.jspecify.annotations.Nullable;
  * Keeps one machine's nodes running. It follows the membership, so it starts nodes that join and stops those that leave,
  * and it keeps the machine's cluster file up to date. It listens on no port.
  *
- * <p>Nodes stop with it, unless it is killed outright. Then they run on, and the next agent takes them over.
+ * <p>Nodes stop with it, unless it is killed outright. Then they run on, and the next agent takes them over. So does
+ * the one that it becomes when its launcher leads to another release.
  */
 public final class Agent implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(100);
 
-    private final ClusterFolder folder;
+    private static final Duration RETRY_RELEASE = Duration.ofSeconds(10);
+
+private final ClusterFolder folder;
     private final NodeProcesses processes;
     private final String machine;
     private final PrintWriter log;
@@ -41,6 +47,7 @@ public final class Agent implements AutoCloseable {
     private final Map<String, Ward> wards = new LinkedHashMap<>();
     private volatile ClusterConfig config;
     private boolean closed;
+private long nextReleaseNanos = System.nanoTime();
 
     /** A node of this machine. */
     private static final class Ward {
@@ -120,16 +127,35 @@ public final class Agent implements AutoCloseable {
         if (admin.config().membership().isNewsTo(config.membership())) {
             follow(admin.config());
         }
-        for (Ward ward : wards.values()) {
-            if (ward.process != null && !isAlive(ward)) {
-                ended(ward);
-            }
+        Launcher.ofThisProcess().ifPresent(this::followRelease);
+for (Ward ward : wards.values()) { if (ward.process != null && !isAlive(ward)) {
+                ended(ward, ward.process); }
             if (ward.process == null && System.nanoTime() - ward.dueNanos >= 0) {
                 start(ward);
             }
             processes.trimLog(ward.spec.name());
         }
         return true;
+    }
+
+    /** Becomes the agent of the release that is installed now, unless that one couldn't run this cluster. */
+    private void followRelease(Launcher launcher) {
+        Optional<Path> other = launcher.other();
+        if (other.isEmpty() || System.nanoTime() - nextReleaseNanos < 0) {
+            return;
+        }
+        String dir = "--dir=" + folder.root();
+        try {
+            Optional<String> complaint = launcher.complaintAbout(List.of("agent", dir, "--check"));
+            if (complaint.isPresent()) {
+                throw new IOException(complaint.get());
+            }
+            say("Changing to the release in " + other.get() + ". Each node gets it when it next starts");
+            launcher.become(List.of("agent", dir, "--machine=" + machine));
+        } catch (IOException e) {
+            say("Not changing to the release in " + other.get() + ": " + e.getMessage());
+            nextReleaseNanos = System.nanoTime() + RETRY_RELEASE.toNanos();
+        }
     }
 
     private synchronized void follow(ClusterConfig latest) throws IOException {
@@ -157,14 +183,13 @@ public final class Agent implements AutoCloseable {
         own.values().forEach(node -> wards.computeIfAbsent(node.name(), _ -> new Ward(node)));
     }
 
-    private boolean isAlive(Ward ward) {
+    private static boolean isAlive(Ward ward) {
         return ward.child != null
                 ? ward.child.isAlive()
-                : processes.find(ward.spec.name()).isPresent();
+                : ward.process != null && !NodeProcesses.hasEnded(ward.process);
     }
 
-    private void ended(Ward ward) {
-        int status = ward.child == null ? -1 : ward.child.exitValue();
+    private void ended(Ward ward, ProcessHandle process) { int status = ward.child == null ? ProcessImage.reap(process.pid()).orElse(-1) : ward.child.exitValue();
         Duration wait = Exits.timeDown(status).orElseGet(() -> ward.backoff.afterFailure(System.nanoTime()));
         say(ward.spec.name() + " ended" + (status < 0 ? "" : " with status " + status) + ", and starts again in "
                 + wait.toMillis() + " ms");

@@ -1,5 +1,7 @@
 package io.freshet.cli.machines;
 
+import io.freshet.runtime.admin.Build;
+import io.freshet.core.Versions;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -166,6 +168,19 @@ public final class Steering implements AutoCloseable {
                 .map(view -> "the standby of " + view.name()));
     }
 
+    /**
+     * Raises the cluster to this build's newest version, if every node speaks that. It returns once the views that mean something else
+     * there have been replaced.
+     */
+    public void raiseVersion() throws IOException {
+        int newest = Versions.OF_THIS_BUILD.newest();
+        if (refresh().spokenVersion() < newest) {
+            Builds.of(admin).requireAllSpeak(newest);
+            progress.accept("Raising the cluster to version " + newest);
+            commit(Membership.Change.raisingTo(newest));
+        }
+    }
+
     /** Has every voter of the view stores begin again on an empty folder, and returns when they have. */
     public void emptyStores() throws IOException {
         ClusterConfig config = refresh();
@@ -287,6 +302,7 @@ public final class Steering implements AutoCloseable {
             cluster.with(admin.config()).startStopped(ending);
         }
         awaitReady(names, earlier);
+        Builds.of(admin, names).requireReleaseOf(Build.of(admin.env()));
     }
 
     private boolean startIfEnded(String node) {
@@ -396,7 +412,7 @@ public final class Steering implements AutoCloseable {
         }
     }
 
-    private static String describe(List<String> names) {
+    static String describe(List<String> names) {
         int shown = 8;
         return names.size() <= shown
                 ? String.join(", ", names)

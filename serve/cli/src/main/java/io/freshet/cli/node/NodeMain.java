@@ -1,5 +1,7 @@
 package io.freshet.cli.node;
 
+import io.freshet.core.ClusterVersion;
+import io.freshet.runtime.config.VersionException;
 import io.freshet.connect.capture.CaptureNode;
 import io.freshet.controller.ControllerNode;
 import io.freshet.gateway.GatewayNode;
@@ -32,14 +34,15 @@ public final class NodeMain {
     public static void main(String[] args) throws InterruptedException {
         try {
             run(Path.of(args[0]), args[1], Path.of(args[2]));
-        } catch (IOException e) {
+        } catch (IOException | VersionException e) {
             System.err.println(e.getMessage());
             System.exit(1);
         }
     }
 
     public static void run(Path clusterFile, String name, Path folder) throws IOException, InterruptedException {
-        System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
+        ClusterVersion.startAtOldest();
+System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
         Long owner = Long.getLong(OWNER_PROPERTY);
         if (owner != null) {
             endWith(owner);

@@ -1,5 +1,7 @@
 package io.freshet.cli.status;
 
+import io.freshet.runtime.config.VersionException;
+import io.freshet.core.Versions;
 import io.freshet.cli.CommandException;
 import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.consensus.client.GoOnWithout;
@@ -17,7 +19,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
-import io.freshet.runtime.real.FolderFormat;
+
 import io.freshet.runtime.real.NettyEnv;
 import io.freshet.runtime.roll.Heard;
 import io.freshet.runtime.roll.RollReader;
@@ -55,7 +57,7 @@ public final class Admin implements AutoCloseable {
 
     private Admin(ClusterConfig config, boolean awaitsMembership) {
         env = NettyEnv.tool(config, "command", failure -> {
-            System.err.println("freshet: " + failure);
+            System.err.println("freshet: " + (failure instanceof VersionException ? failure.getMessage() : failure));
             Runtime.getRuntime().halt(1);
         });
         client = new AdminClient(env);
@@ -77,14 +79,14 @@ public final class Admin implements AutoCloseable {
         return new Admin(config, false);
     }
 
-    /** Fails if the cluster is running, but as another release, whose nodes this one's requests could end or mislead. */
+    /** Fails if the cluster is running, but at a version that this build doesn't speak, whose nodes its requests could end or mislead. */
     public static void requireOwnRelease(ClusterConfig config) {
         List<String> asked = Stream.of(Role.values())
                 .flatMap(role -> config.names(role).stream().limit(ASKED_OF_EACH_ROLE))
                 .toList();
         try (Admin admin = inAHurry(config)) {
             CommandException.require(
-                    admin.client.firstFormat(asked, PATIENCE).orElse(FolderFormat.VERSION) == FolderFormat.VERSION,
+                    admin.client.firstFormat(asked, PATIENCE).map(Versions.OF_THIS_BUILD::include).orElse(true),
                     "the cluster's nodes are of another release: use that release's command, or stop them all and start them with this one");
         }
     }

@@ -1,5 +1,7 @@
 package io.freshet.controller.placement;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import io.freshet.controller.placement.Footprint.Overlap;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -85,15 +87,29 @@ final class Seating {
     }
 
     /**
-     * Workers for so many ranges, or fewer if more would bring the run nearer to the other copies' machines.
+     * Workers of one build for so many ranges, or fewer if more would bring the run nearer to the other copies' machines.
      *
      * @param weight what each range will add to its worker
      * @param others what the group's other copies depend on
      * @param copiesToCome how many copies will be placed after this one, and need room
      */
     List<Seat> choose(int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
+        List<Seat> best = chooseAmong(open, ranges, weight, primary, others, copiesToCome);
+        if (best.stream().allMatch(seat -> seat.worker.hasBuildOf(best.getFirst().worker))) {
+            return best;
+        }
+        // An upgrade is under way. The build with most to give gets the run, and the other has room for the next copy.
+        Map<String, List<Seat>> byBuild = open.stream()
+                .collect(Collectors.groupingBy(seat -> String.valueOf(seat.worker.build()), TreeMap::new, Collectors.toList()));
+        return byBuild.values().stream()
+                .map(alike -> chooseAmong(alike, ranges, weight, primary, others, Math.max(copiesToCome - 1, 0)))
+                .max(Comparator.comparingInt(List::size))
+                .orElseThrow();
+    }
+
+    private List<Seat> chooseAmong(List<Seat> some, int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
         Map<Overlap, List<Seat>> byOverlap = new HashMap<>();
-        open.forEach(seat -> byOverlap
+        some.forEach(seat -> byOverlap
                 .computeIfAbsent(others.overlap(seat), _ -> new ArrayList<>())
                 .add(seat));
         List<Seat> pool = new ArrayList<>();

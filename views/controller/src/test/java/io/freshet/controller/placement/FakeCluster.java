@@ -94,7 +94,7 @@ final class FakeCluster {
                         _ -> NodeSpec.worker(++lastWorker, machine, lastWorker).on(machine, zone))
                 .toList();
         config = config.with(config.membership().apply(Membership.Change.joining(nodes)));
-        nodes.forEach(node -> alive.add(new WorkerId(node.name(), 1)));
+        nodes.forEach(node -> alive.add(new WorkerId(node.name(), 1, null)));
     }
 
     void drain(WorkerId worker) {

@@ -71,7 +71,7 @@ class PlannerTest {
         assertOneSettledGroup();
 
         WorkerId restarted = cluster.placement.runs().getFirst().workers().getLast();
-        cluster.alive.set(cluster.alive.indexOf(restarted), new WorkerId(restarted.name(), 2));
+        cluster.alive.set(cluster.alive.indexOf(restarted), new WorkerId(restarted.name(), 2, null));
         cluster.run(20);
         assertOneSettledGroup();
     }

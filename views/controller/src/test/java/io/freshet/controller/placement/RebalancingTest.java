@@ -102,7 +102,7 @@ class RebalancingTest {
         cluster.alive.removeAll(lost);
         cluster.run(10 * TICKS_A_SECOND);
         assertCopiesApart(NodeSpec::machine);
-        lost.forEach(worker -> cluster.alive.add(new WorkerId(worker.name(), 2)));
+        lost.forEach(worker -> cluster.alive.add(new WorkerId(worker.name(), 2, null)));
         int started = cluster.runsStarted;
         runSeconds(8);
         assertThat(cluster.runsStarted)

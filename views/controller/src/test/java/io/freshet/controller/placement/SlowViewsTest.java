@@ -23,7 +23,7 @@ class SlowViewsTest {
         cluster.evicting.add(cluster.holders().getFirst().id());
         cluster.run(30);
         cluster.evicting.clear();
-        cluster.alive.replaceAll(worker -> new WorkerId(worker.name(), 2));
+        cluster.alive.replaceAll(worker -> new WorkerId(worker.name(), 2, null));
         cluster.run(60);
 
         assertThat(cluster.groups()).hasSize(2).allMatch(Group::isSettled);

@@ -61,7 +61,7 @@ public final class Exchange {
     private long waitingSince;
 
     public Exchange(Env env, Run run, KeyRange self, Dataflow dataflow, Listener listener) {
-        Routing routing = Routing.of(self.count() == 1 ? List.of() : dataflow.explain(), self.count() * run.slices());
+        Routing routing = Routing.of(env.build(), self.count() == 1 ? List.of() : dataflow.explain());
         IntStream.range(0, self.count())
                 .filter(range -> range != self.index())
                 .forEach(range -> arrived.put(range, new ArrayDeque<>()));

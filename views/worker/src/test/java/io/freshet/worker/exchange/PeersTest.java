@@ -13,17 +13,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class PeersTest {
     private static final List<String> PLAN = List.of("Scan a.t (k, v)", "Exchange by t.k", "Output");
-    private static final Routing USUAL = Routing.of(PLAN, 2);
+    private static final Routing USUAL = Routing.of("one", PLAN);
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 0, 2, 0));
     private final List<String> heard = new ArrayList<>();
 
     static Stream<Arguments> others() {
         return Stream.of(
-                Arguments.of(Routing.of(PLAN, 2), "rows"),
-                Arguments.of(Routing.of(List.of("Scan a.t (k, v)", "Exchange by t.v", "Output"), 2), "another plan"),
-                Arguments.of(new Routing(USUAL.plan(), USUAL.hashing() + 1), "worker-2 hashes keys differently"),
-                Arguments.of(Routing.of(PLAN, 4), "worker-2 hashes keys differently"));
+                Arguments.of(Routing.of("one", PLAN), "rows"),
+                Arguments.of(Routing.of("one", List.of("Scan a.t (k, v)", "Exchange by t.v", "Output")), "another plan"),
+                
+                Arguments.of(Routing.of("two", PLAN), "worker-2 is of another build"));
     }
 
     @ParameterizedTest
