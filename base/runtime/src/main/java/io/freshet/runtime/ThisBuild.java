@@ -30,7 +30,8 @@ public final class ThisBuild {
         for (File jar : Objects.requireNonNull(own.getParentFile().listFiles((_, name) -> name.endsWith(".jar")))) {
             sum += Hashing.combine(jar.getName().hashCode(), jar.getName().startsWith("freshet") ? checksumOf(jar) : 0);
         }
-        return own.getName().replaceAll("^\\D+|\\.jar$", "") + "+" + HexFormat.of().toHexDigits(sum, 10);
+        return own.getName().replaceAll("^\\D+|\\.jar$", "") + "+"
+                + HexFormat.of().toHexDigits(sum, 10);
     }
 
     private static long checksumOf(File jar) {

@@ -58,7 +58,7 @@ public final class Dataflow {
     static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints, Set<Technique> techniques) {
         Graph graph = new Graph();
-        Lowered lowered = lower(graph, views, definitions);
+        Lowered lowered = lower(graph, pinned(views), pinned(definitions));
         List<Node> results = Time.replaceNow(graph, lowered.results());
         Program program =
                 Optimizer.optimize(graph, results, lowered.sentries(), ranges, hints, hints::sizeOf, techniques);
@@ -105,6 +105,10 @@ public final class Dataflow {
 
     public Profiler newProfiler() {
         return new Profiler(program, viewIds);
+    }
+
+    private static List<ViewDef> pinned(Collection<ViewDef> views) {
+        return views.stream().map(ViewDef::pinned).toList();
     }
 
     private record Lowered(List<Node> results, List<Node> sentries) {}

@@ -132,6 +132,10 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(14)
     record RenewView(Replanned renewed) implements Replacing {}
 
+    /** Notes that a definition means the same at a later cluster version, unless it is gone or being replaced. Nothing is computed again. */
+    @Tag(80)
+    record KeepView(long id, int version) implements Replacing {}
+
     /** Gives up the replacement that this request or draft is part of, unless it is closing. */
     @Tag(15)
     record AbandonDrafts(long id, SqlError reason) implements Replacing {}

@@ -324,6 +324,14 @@ final class CatalogEdit {
                 requireTables(view);
                 next.replacements.request(view, -view.id());
             }
+            case CatalogChange.KeepView(long id, int version) -> {
+                ViewDef view = next.views.withId(id);
+                if (view != null
+                        && view.version() < version
+                        && next.replacements.draftOf(view).isEmpty()) {
+                    next.views.update(view.atVersion(version));
+                }
+            }
             case CatalogChange.ReplaceView(ViewDef view) -> {
                 requireTables(view);
                 sinks.requireColumns(view);

@@ -62,7 +62,7 @@ final class Drafts {
         ViewDef base = wanted.reading(this::resolve);
         ViewDef kept = earlier.ofRelation(base.relation());
         if (kept != null
-                && kept.isOfThisDialect() == base.isOfThisDialect()
+                && kept.version() == base.version()
                 && kept.hasLaxRules() == base.hasLaxRules()
                 && kept.plan().equals(plan)
                 && kept.columns().equals(base.columns())

@@ -1,16 +1,19 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.Tombstones;
+import io.freshet.core.Versions;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.value.TimeZones;
+import io.freshet.expr.resolve.ZonePins;
+import io.freshet.expr.value.EarlierZones;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param references what the names in its query meant, once its plan no longer shows that
  * @param failure why it can't be planned, as when PostgreSQL has changed its tables. Its plan then only raises that.
  * @param timeZone that of the session that made it; null for UTC
- * @param dialect the {@link #DIALECT} of the build that planned it, or an outdated view that it reads; null for release 0.1.0
+ * @param dialect the cluster version at which its query means this plan. Releases before 0.4.0 wrote something else, which a view that
+ *     reads one of theirs takes over; null for 0.1.0
  * @param writtenAt the time that {@code 'now'} in its query stands for; null if that moves, as it did before dialect 3
  * @param called its name now; null if that is the stored one, in {@code public}
  * @param wording null before format 5
@@ -53,8 +57,6 @@ public record ViewDef(
         @Nullable Long writtenAt,
         @Nullable QualifiedName called,
         @Nullable Wording wording) {
-    /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
-    public static final String DIALECT = "4 " + TimeZones.rulesVersion();
 
     /** Lower ids are kept for what is built in. */
     private static final long DERIVED_ID_BIT = 1L << 62;
@@ -148,7 +150,20 @@ public record ViewDef(
             @Nullable String failure,
             @Nullable String timeZone,
             @Nullable Long writtenAt) {
-        this(id, name, sql, columns, plan, sources, relation, since, references, failure, timeZone, DIALECT, writtenAt);
+        this(
+                id,
+                name,
+                sql,
+                columns,
+                plan,
+                sources,
+                relation,
+                since,
+                references,
+                failure,
+                timeZone,
+                Integer.toString(ClusterVersion.spoken()),
+                writtenAt);
     }
 
     /** A view's first definition. */
@@ -206,9 +221,21 @@ public record ViewDef(
         return since == null ? 0 : since.seq;
     }
 
-    /** Whether its rows mean what its query does to this build. If not, nobody sees them, and it is replaced. */
+    /** Whether this build computes its plan as it was meant. If not, nobody sees its rows, and it is replaced. */
     public boolean isOfThisDialect() {
-        return DIALECT.equals(dialect);
+        return version() >= Versions.OF_THIS_BUILD.oldest();
+    }
+
+    /** The cluster version at which its query means this plan, or 0 if a release before those planned it. */
+    public int version() {
+        return dialect == null || dialect.contains(" ") ? 0 : Integer.parseInt(dialect);
+    }
+
+    /** This definition as it is computed: with the zone rules of its version, however long it outlasts that. */
+    public ViewDef pinned() {
+        return EarlierZones.differAt(version())
+                ? withPlan(id, plan.mapExpressions(expr -> ZonePins.pin(expr, version())), sources)
+                : this;
     }
 
     /** Whether clients may see it at this moment. It was computed for a while before the switch, unseen. */
@@ -293,7 +320,7 @@ public record ViewDef(
                 meanings,
                 null,
                 timeZone,
-                DIALECT,
+                bound.dialect,
                 writtenAt,
                 called,
                 bound.wording);
@@ -333,7 +360,7 @@ public record ViewDef(
                 meanings(),
                 reason,
                 timeZone,
-                DIALECT,
+                Integer.toString(ClusterVersion.spoken()),
                 writtenAt,
                 called,
                 wording);
@@ -365,23 +392,32 @@ public record ViewDef(
                 .filter(input ->
                         (isOfThisDialect() && !input.isOfThisDialect()) || (!hasLaxRules() && input.hasLaxRules()))
                 .findFirst()
-                .map(input -> new ViewDef(
-                        id,
-                        storedName,
-                        sql,
-                        columns,
-                        plan,
-                        sources,
-                        relation,
-                        since,
-                        references,
-                        failure,
-                        timeZone,
-                        input.dialect,
-                        writtenAt,
-                        called,
-                        wording))
+                .map(input -> withDialect(input.dialect))
                 .orElse(this);
+    }
+
+    private ViewDef withDialect(@Nullable String other) {
+        return new ViewDef(
+                id,
+                storedName,
+                sql,
+                columns,
+                plan,
+                sources,
+                relation,
+                since,
+                references,
+                failure,
+                timeZone,
+                other,
+                writtenAt,
+                called,
+                wording);
+    }
+
+    /** This definition, whose query means the same at that cluster version. */
+    public ViewDef atVersion(int version) {
+        return withDialect(Integer.toString(version));
     }
 
     /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */

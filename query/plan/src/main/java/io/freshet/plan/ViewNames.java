@@ -74,6 +74,11 @@ final class ViewNames {
         index(view);
     }
 
+    /** Puts a definition in the place of the one that has its id and name. */
+    void update(ViewDef view) {
+        index(view);
+    }
+
     private void index(ViewDef view) {
         byId.put(view.id(), view);
         byRelation.put(view.relation(), view);

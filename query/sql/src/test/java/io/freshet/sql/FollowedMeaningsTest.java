@@ -2,6 +2,7 @@ package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
@@ -101,7 +102,7 @@ class FollowedMeaningsTest {
         follow(List.of("new", "paid", "lost"), 1, null);
 
         assertThat(planOf("v")).isEqualTo(bind("w", query).plan());
-        assertThat(OutdatedViews.in(catalog))
+        assertThat(OutdatedViews.in(catalog, ClusterVersion.spoken()))
                 .singleElement()
                 .satisfies(apart -> assertThat(Replanner.renew(catalog, apart, _ -> {}, ids::incrementAndGet))
                         .singleElement()

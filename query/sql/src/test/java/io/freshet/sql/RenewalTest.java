@@ -3,6 +3,7 @@ package io.freshet.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.SqlType;
@@ -218,7 +219,8 @@ class RenewalTest {
         ViewDef apart = store(FIRST_TWO, FIRST_TWO);
         String query = "SELECT max(id) FROM " + input.name();
         ViewDef reader = store(query, query);
-        assertThat(OutdatedViews.in(catalog)).containsExactly(List.of(input, reader), List.of(apart));
+        assertThat(OutdatedViews.in(catalog, ClusterVersion.spoken()))
+                .containsExactly(List.of(input, reader), List.of(apart));
 
         catalog = catalog.apply(Replanner.renew(catalog, List.of(input, reader), _ -> {}, ids::incrementAndGet).stream()
                 .<CatalogChange>map(CatalogChange.RenewView::new)
@@ -227,7 +229,7 @@ class RenewalTest {
         assertThat(catalog.replacements().drafts())
                 .hasSize(2)
                 .allMatch(draft -> draft.isShownAt(MOMENT) && draft.types().equals(List.of(SqlType.INT8)));
-        assertThat(OutdatedViews.in(catalog)).containsExactly(List.of(apart));
+        assertThat(OutdatedViews.in(catalog, ClusterVersion.spoken())).containsExactly(List.of(apart));
     }
 
     @Test

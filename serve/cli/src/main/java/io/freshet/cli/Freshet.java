@@ -1,7 +1,7 @@
 package io.freshet.cli;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.cli.command.RootCommand;
+import io.freshet.core.ClusterVersion;
 
 /** The entry point of {@code ./freshet}. */
 public final class Freshet {
@@ -9,6 +9,6 @@ public final class Freshet {
 
     public static void main(String[] args) {
         ClusterVersion.startAtOldest();
-System.exit(RootCommand.execute(args));
+        System.exit(RootCommand.execute(args));
     }
 }

@@ -1,8 +1,8 @@
 package io.freshet.sim;
 
-import io.freshet.runtime.config.LinkVersion;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
+import io.freshet.runtime.config.LinkVersion;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Network;
 import java.util.ArrayDeque;
@@ -19,7 +19,7 @@ final class SimLink<O, I> implements Link<O> {
     private final Pipe out;
     private final Codec<O> outgoing;
     private final Codec<I> incoming;
-private final LinkVersion version;
+    private final LinkVersion version;
     // What has left the pipe but not reached the listener, because the process was still catching up after a pause.
     private final Queue<Runnable> arrived = new ArrayDeque<>();
     private Listener<I> listener = _ -> {};
@@ -31,7 +31,7 @@ private final LinkVersion version;
         this.out = out;
         this.outgoing = outgoing;
         this.incoming = incoming;
-this.version = new LinkVersion(env.current().version(), out::send);
+        this.version = new LinkVersion(env.current().version(), out::send);
         env.links.add(this);
         out.reverse().deliverTo(this);
     }

@@ -1,15 +1,14 @@
 package io.freshet.sim;
 
-import org.slf4j.LoggerFactory;
-import io.freshet.runtime.config.VersionException;
-import io.freshet.runtime.admin.Build;
-import io.freshet.core.Versions;
 import io.freshet.core.Check;
+import io.freshet.core.Versions;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Uptime;
 import io.freshet.runtime.admin.Ailment;
+import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.VersionException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One simulated machine: its disk, its wall clock, and the process that runs on it, if any. */
 public final class SimNode {
@@ -37,7 +37,7 @@ public final class SimNode {
     private @Nullable ClusterConfig file;
     private @Nullable NodeSpec spec;
     private Build build = new Build("simulated", Versions.OF_THIS_BUILD);
-private boolean retired;
+    private boolean retired;
     private boolean powered = true;
     private long clockErrorMicros;
     private long sleptMicros;
@@ -193,10 +193,10 @@ private boolean retired;
     }
 
     Build build() {
-return build;
-}
+        return build;
+    }
 
-ClusterConfig file() {
+    ClusterConfig file() {
         return file == null ? simulation.config() : file;
     }
 

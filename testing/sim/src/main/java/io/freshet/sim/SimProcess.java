@@ -1,10 +1,10 @@
 package io.freshet.sim;
 
-import io.freshet.runtime.real.FolderFormat;
-import io.freshet.runtime.config.VersionException;
 import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.CurrentConfig;
+import io.freshet.runtime.config.VersionException;
 import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.real.FolderFormat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
@@ -25,7 +25,7 @@ final class SimProcess {
     final Simulation simulation;
     final SimNode node;
     final Build build;
-final CurrentConfig config;
+    final CurrentConfig config;
     final SimPool pool;
     final MeterRegistry metrics = new CompositeMeterRegistry();
     final Map<String, SimEnv.Server<?, ?>> servers = new LinkedHashMap<>();

@@ -1,7 +1,5 @@
 package io.freshet.controller;
 
-import io.freshet.runtime.config.VersionException;
-import io.freshet.runtime.config.SpokenVersion;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.core.SqlException;
@@ -10,6 +8,8 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.ShardMap;
+import io.freshet.runtime.config.SpokenVersion;
+import io.freshet.runtime.config.VersionException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;

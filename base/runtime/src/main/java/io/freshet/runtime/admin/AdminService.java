@@ -12,7 +12,6 @@ import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Calls.Responder;
 import io.freshet.runtime.net.Outcome;
-
 import io.freshet.runtime.roll.Heartbeat;
 import io.freshet.runtime.roll.Vitals;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -89,7 +88,7 @@ public final class AdminService {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
             case AdminMessages.GetStart _ -> responder.accept(new AdminMessages.Start(startId));
             case AdminMessages.GetBuild _ -> responder.accept(new AdminMessages.Runs(Build.of(env)));
-case AdminMessages.GetReadings _ ->
+            case AdminMessages.GetReadings _ ->
                 responder.accept(new AdminMessages.Counted(Readings.of(env.self(), meters)));
             case AdminMessages.Adopt(Membership membership) -> {
                 env.current().adopt(membership);
@@ -134,8 +133,8 @@ case AdminMessages.GetReadings _ ->
     }
 
     private void reportStatus(Responder<Reply> responder) {
-        examine((status, _) -> responder.accept(
-                new AdminMessages.Status(ProcessHandle.current().pid(), status, env.current().version().get())));
+        examine((status, _) -> responder.accept(new AdminMessages.Status(
+                ProcessHandle.current().pid(), status, env.current().version().get())));
     }
 
     /** Answers once: with what the node says on its own loop or, if that is late, with what it last said. */

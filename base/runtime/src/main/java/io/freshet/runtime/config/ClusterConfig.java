@@ -1,6 +1,5 @@
 package io.freshet.runtime.config;
 
-import io.freshet.core.Versions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.freshet.core.Versions;
 import io.freshet.runtime.real.Durably;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +55,7 @@ public record ClusterConfig(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restores,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterVersion) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterVersion) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -76,7 +76,7 @@ public record ClusterConfig(
         }
         settings = settings == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(settings));
         nodes = List.copyOf(nodes);
-clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : clusterVersion;
+        clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : clusterVersion;
     }
 
     /** A new cluster's file. */
@@ -131,13 +131,24 @@ clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : cluster
      * views with one command. Turn it on only for a trial cluster. See journal/fault-checker.md.
      */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores, clusterVersion);
+        return new ClusterConfig(
+                version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores, clusterVersion);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
         return new ClusterConfig(
-                version, secret, allowFaults, settings, layout, epoch, newNodes, shards, moves, restores, clusterVersion);
+                version,
+                secret,
+                allowFaults,
+                settings,
+                layout,
+                epoch,
+                newNodes,
+                shards,
+                moves,
+                restores,
+                clusterVersion);
     }
 
     /** This cluster with the nodes of another epoch. */
@@ -152,7 +163,8 @@ clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : cluster
                 membership.nodes(),
                 membership.shards(),
                 membership.moves(),
-                membership.restores(), membership.clusterVersion());
+                membership.restores(),
+                membership.clusterVersion());
     }
 
     /** The nodes and their epoch. */
@@ -167,7 +179,8 @@ clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : cluster
 
     /** This cluster with another wish for its machines and nodes. */
     public ClusterConfig withLayout(Blueprint wanted) {
-        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves, restores, clusterVersion);
+        return new ClusterConfig(
+                version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves, restores, clusterVersion);
     }
 
     /** Whether {@code freshet up} runs every node on this machine, and no agent does. */
@@ -179,7 +192,8 @@ clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : cluster
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores, clusterVersion);
+        return new ClusterConfig(
+                version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores, clusterVersion);
     }
 
     /** This cluster as founded now. That is a third opinion, if its machines' clocks disagree when it first starts. */
@@ -200,7 +214,8 @@ clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : cluster
                 nodes,
                 ShardMap.gathering(nodes),
                 moves,
-                restores, clusterVersion);
+                restores,
+                clusterVersion);
     }
 
     /** A setting's value, or its default. */

@@ -1,11 +1,11 @@
 package io.freshet.runtime.config;
 
-import java.util.function.IntConsumer;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Versions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** One process's {@link ClusterConfig}, whose membership only moves forward. Any thread may use it. */
 public final class CurrentConfig {
@@ -39,7 +39,7 @@ public final class CurrentConfig {
     /** Takes whatever is later in the membership than in the one in hand, and tells the listeners. */
     public synchronized void adopt(Membership membership) {
         if (membership.isNewsTo(config.membership())) {
-version.hear(membership.spokenVersion());
+            version.hear(membership.spokenVersion());
             config = config.with(config.membership().merge(membership));
             List.copyOf(listeners).forEach(Runnable::run);
         }

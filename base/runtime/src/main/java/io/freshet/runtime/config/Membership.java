@@ -24,7 +24,8 @@ public record Membership(
         List<NodeSpec> nodes,
         ShardMap shards,
         @Nullable Long moves,
-        @Nullable Long restores, @Nullable Integer clusterVersion) {
+        @Nullable Long restores,
+        @Nullable Integer clusterVersion) {
     /** Earlier than every change. */
     public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null, null, null);
 
@@ -37,7 +38,8 @@ public record Membership(
      * @param restores what the membership's count of them is raised to, if it is lower
      * @param clusterVersion likewise
      */
-    public record Change(List<NodeSpec> join, List<String> drain, List<String> remove, long restores, int clusterVersion) {
+    public record Change(
+            List<NodeSpec> join, List<String> drain, List<String> remove, long restores, int clusterVersion) {
         public static Change joining(List<NodeSpec> nodes) {
             return new Change(nodes, List.of(), List.of(), 0, 0);
         }
@@ -85,7 +87,7 @@ public record Membership(
         List<NodeSpec> after = List.copyOf(next.values());
         boolean restoring = change.restores() > restoreCount();
         boolean raising = change.clusterVersion() > spokenVersion();
-if (after.equals(nodes) && !restoring && !raising) {
+        if (after.equals(nodes) && !restoring && !raising) {
             return this;
         }
         requireOwnAddresses(after);
@@ -93,7 +95,13 @@ if (after.equals(nodes) && !restoring && !raising) {
         require(
                 ShardMap.shardsOf(after).containsAll(shards.shards()),
                 "a shard that has views must be drained, not removed");
-        return new Membership(epoch + 1, after, shards, moves, restoring ? Long.valueOf(change.restores()) : restores, raising ? Integer.valueOf(change.clusterVersion()) : clusterVersion);
+        return new Membership(
+                epoch + 1,
+                after,
+                shards,
+                moves,
+                restoring ? Long.valueOf(change.restores()) : restores,
+                raising ? Integer.valueOf(change.clusterVersion()) : clusterVersion);
     }
 
     /** The next membership, with the same nodes. */
@@ -113,7 +121,9 @@ if (after.equals(nodes) && !restoring && !raising) {
                 epoch,
                 apply(Change.joining(List.of(voter))).nodes,
                 shards,
-                Math.max(moveCount(), knownMoves) + 1, restores, clusterVersion);
+                Math.max(moveCount(), knownMoves) + 1,
+                restores,
+                clusterVersion);
     }
 
     /** Rises with every epoch and every move. */

@@ -1,7 +1,6 @@
 package io.freshet.runtime.config;
 
 import io.freshet.core.Versions;
-
 import java.util.function.IntConsumer;
 
 /**
@@ -18,8 +17,8 @@ public final class SpokenVersion {
         require(ofFile, own);
         this.own = own;
         this.spoken = ofFile;
-this.allow = allow;
-allow.accept(ofFile);
+        this.allow = allow;
+        allow.accept(ofFile);
     }
 
     /** Throws {@link VersionException} unless such a build speaks the version. */

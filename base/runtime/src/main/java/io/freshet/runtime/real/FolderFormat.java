@@ -1,9 +1,8 @@
 package io.freshet.runtime.real;
 
-import io.freshet.runtime.disk.DiskException;
-import io.freshet.runtime.disk.Disk;
-import io.freshet.runtime.config.SpokenVersion;
 import io.freshet.core.Versions;
+import io.freshet.runtime.config.SpokenVersion;
+import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.Inheritance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,13 +51,15 @@ public final class FolderFormat {
         }
         if (names.isEmpty()) {
             new FolderDisk(folder).open(PREFIX + OWN.oldest()).close();
-} else if (IntStream.rangeClosed(OWN.oldest(), OWN.newest()).noneMatch(own -> names.contains(PREFIX + own))) {
+        } else if (IntStream.rangeClosed(OWN.oldest(), OWN.newest()).noneMatch(own -> names.contains(PREFIX + own))) {
             String found = names.stream()
                     .filter(name -> name.startsWith(PREFIX))
                     .map(name -> name.substring(PREFIX.length()))
                     .findFirst()
                     .orElse(UNSTAMPED);
-            if (IntStream.range(OLDEST, OWN.oldest()).mapToObj(Integer::toString).anyMatch(found::equals)) {
+            if (IntStream.range(OLDEST, OWN.oldest())
+                    .mapToObj(Integer::toString)
+                    .anyMatch(found::equals)) {
                 FolderDisk disk = new FolderDisk(folder);
                 if (Integer.parseInt(found) < FIRST_TRUSTED) {
                     Inheritance.mark(disk);
@@ -77,7 +78,7 @@ public final class FolderFormat {
         spoken.stampWith(version -> {
             int stamp = stampOf(disk);
             if (stamp < version) {
-disk.open(PREFIX + stamp).close();
+                disk.open(PREFIX + stamp).close();
                 disk.rename(PREFIX + stamp, PREFIX + version);
             }
         });

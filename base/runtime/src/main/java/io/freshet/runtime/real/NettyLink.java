@@ -1,10 +1,10 @@
 package io.freshet.runtime.real;
 
-import io.freshet.runtime.disk.DiskException;
-import io.freshet.runtime.config.VersionException;
-import io.freshet.runtime.config.LinkVersion;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
+import io.freshet.runtime.config.LinkVersion;
+import io.freshet.runtime.config.VersionException;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Network;
 import io.netty.buffer.ByteBuf;
@@ -41,7 +41,7 @@ final class NettyLink<O, I> implements Link<O> {
     private final Codec<O> outgoing;
     private final Codec<I> incoming;
     private final boolean immuneToCuts;
-private final LinkVersion version;
+    private final LinkVersion version;
     private final Queue<byte[]> unsent = new ArrayDeque<>();
     private final Queue<Runnable> undelivered = new ArrayDeque<>();
     private Listener<I> listener = _ -> {};
@@ -64,7 +64,7 @@ private final LinkVersion version;
         this.outgoing = outgoing;
         this.incoming = incoming;
         this.immuneToCuts = immuneToCuts;
-this.version = new LinkVersion(env.current().version(), this::queue);
+        this.version = new LinkVersion(env.current().version(), this::queue);
     }
 
     @Override

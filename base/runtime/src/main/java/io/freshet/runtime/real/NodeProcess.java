@@ -1,6 +1,5 @@
 package io.freshet.runtime.real;
 
-import io.freshet.runtime.config.VersionException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +10,7 @@ import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.VersionException;
 import io.freshet.runtime.disk.DiskException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -74,7 +74,7 @@ public final class NodeProcess implements AutoCloseable {
         AdminService admin = new AdminService(door, main, host, host.metrics);
         try {
             FolderFormat.check(folder);
-FolderFormat.follow(disk, host.current.version());
+            FolderFormat.follow(disk, host.current.version());
             disk.clearScratch();
             listen(host, door);
         } catch (IOException e) {

@@ -31,7 +31,12 @@ public final class ProcessImage {
             for (String open : Objects.requireNonNull(new File("/proc/self/fd").list())) {
                 int descriptor = Integer.parseInt(open);
                 if (descriptor >= STANDARD_STREAMS) {
-                    var _ = call("fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), descriptor, F_SETFD, FD_CLOEXEC);
+                    var _ = call(
+                            "fcntl",
+                            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                            descriptor,
+                            F_SETFD,
+                            FD_CLOEXEC);
                 }
             }
             var _ = call("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), words.get(ADDRESS, 0), words);
@@ -43,7 +48,8 @@ public final class ProcessImage {
     public static OptionalInt reap(long pid) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment word = arena.allocate(JAVA_INT);
-            if (call("waitpid", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT), (int) pid, word, WNOHANG) != pid) {
+            if (call("waitpid", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT), (int) pid, word, WNOHANG)
+                    != pid) {
                 return OptionalInt.empty();
             }
             int signal = word.get(JAVA_INT, 0) & 0x7f;

@@ -1,8 +1,12 @@
 package io.freshet.expr.function;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Expr;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The catalog of functions and operators. An operator is a function named by its symbol. */
 public final class Builtins {
@@ -37,6 +41,17 @@ public final class Builtins {
     public static final String UNCHECKED_SUM = "$unchecked_sum";
 
     private static final Map<String, Map<Signature, Body>> OVERLOADS = load();
+
+    /** Joins a name to the cluster version that brought the overloads which are declared under it, as in {@code reverse@6}. */
+    private static final String SINCE = "@";
+
+    /** For each name that has such, those versions, latest first. */
+    private static final Map<String, List<Integer>> REVISIONS = OVERLOADS.keySet().stream()
+            .filter(name -> name.contains(SINCE) && Character.isDigit(name.charAt(name.length() - 1)))
+            .sorted(Comparator.comparingInt(Builtins::sinceOf).reversed())
+            .collect(Collectors.groupingBy(
+                    name -> name.substring(0, name.lastIndexOf(SINCE)),
+                    Collectors.mapping(Builtins::sinceOf, Collectors.toList())));
 
     private Builtins() {}
 
@@ -82,9 +97,36 @@ public final class Builtins {
         return OVERLOADS.keySet().stream().sorted().toList();
     }
 
-    /** The overloads of a name; none if there is no such function. */
+    /** The overloads of a name, at the cluster's version; none if there is no such function. */
     public static List<Signature> signatures(String name) {
+        return REVISIONS.containsKey(name)
+                ? Stream.concat(Stream.of(name), spokenRevisions(name))
+                        .flatMap(each -> declared(each).stream())
+                        .distinct()
+                        .toList()
+                : declared(name);
+    }
+
+    /** What a plan calls the overload that takes these arguments, at the cluster's version. Earlier plans keep their own. */
+    public static String nameInPlans(String name, List<Expr> arguments) {
+        return spokenRevisions(name)
+                .filter(revised -> declared(revised).stream().anyMatch(signature -> signature.accepts(arguments)))
+                .findFirst()
+                .orElse(name);
+    }
+
+    private static List<Signature> declared(String name) {
         return List.copyOf(OVERLOADS.getOrDefault(name, Map.of()).keySet());
+    }
+
+    private static Stream<String> spokenRevisions(String name) {
+        return REVISIONS.getOrDefault(name, List.of()).stream()
+                .filter(since -> since <= ClusterVersion.spoken())
+                .map(since -> name + SINCE + since);
+    }
+
+    private static int sinceOf(String revised) {
+        return Integer.parseInt(revised.substring(revised.lastIndexOf(SINCE) + 1));
     }
 
     /** The call of a cheaper function that its constant arguments allow, or else the call itself. */

@@ -10,7 +10,8 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Collects the built-in functions. A declaration reads {@code ceil ceiling(numeric) numeric}: the names, the
- * parameters, and the result.
+ * parameters, and the result. What a released overload computes never changes, since stored plans and earlier
+ * builds call it. A new or corrected one has the cluster version in its name: {@code reverse@6(text) text}.
  */
 final class Library {
     final Map<String, Map<Signature, Body>> overloads = new HashMap<>();

@@ -360,7 +360,7 @@ public final class Resolver {
         return coercion.inZone(Encodings.guard(
                 conventions.encoding(),
                 new Expr.Call(
-                        name,
+                        Builtins.nameInPlans(name, operands),
                         operands,
                         conventions.complete(choice.result().with(conventions.ofResult(name)), arguments))));
     }

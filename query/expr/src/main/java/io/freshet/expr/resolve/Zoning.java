@@ -91,7 +91,7 @@ public final class Zoning {
                                 .anyMatch(operand -> operand.type().holdsInstants()));
     }
 
-    private static Expr withType(Expr node, SqlType type) {
+    static Expr withType(Expr node, SqlType type) {
         return switch (node) {
             case Expr.Cast cast -> new Expr.Cast(cast.operand(), type, cast.explicit());
             case Expr.Call call -> new Expr.Call(call.name(), call.arguments(), type);
@@ -116,7 +116,7 @@ public final class Zoning {
         };
     }
 
-    private static boolean isText(TypeKind kind) {
+    static boolean isText(TypeKind kind) {
         return kind.isString() || kind == TypeKind.JSON || kind == TypeKind.JSONB;
     }
 

@@ -149,7 +149,7 @@ final class DateTimeParser {
             parts.addDate(field);
         } else if (!Ascii.isDigit(field.charAt(0)) && (timeOnly || prefix == Prefix.NONE)) {
             named = true;
-            setZone(TimeZones.fullyNamed(field));
+            setZone(TimeZones.fullyNamed(field, session));
         } else if (prefix == Prefix.JULIAN && !timeOnly) {
             parts.require(minus > 0 && field.lastIndexOf('.', minus) < 0);
             readOffset(field.substring(minus));
@@ -251,7 +251,7 @@ final class DateTimeParser {
             parts.claim(Part.WEEKDAY);
         } else {
             named = true;
-            setZone(ZoneDatabase.find(word));
+            setZone(ZoneDatabase.find(word, ZoneSetting.of(session).version()));
             parts.require(zone != null);
         }
     }

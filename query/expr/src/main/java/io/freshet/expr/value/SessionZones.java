@@ -53,20 +53,25 @@ public final class SessionZones {
     }
 
     /** What {@code to_char} writes for TZ.  */
-    public static String abbreviation(@Nullable String name, long instant) {
-        if (name == null) {
+    public static String abbreviation(@Nullable String zone, long instant) {
+        String name = ZoneSetting.of(zone).name();
+        if (zone == null || name == null) {
             return "UTC";
         }
         String word = posixWord(name);
-        return word != null ? word : ZoneAbbreviations.at(named(name), instant);
+        return word != null ? word : ZoneAbbreviations.at(named(zone), instant);
     }
 
     /** What a word in lower case means, if it is one of this zone's abbreviations. */
-    static @Nullable ZoneId meaning(String word, String name) {
+    static @Nullable ZoneId meaning(String word, String zone) {
+        String name = ZoneSetting.of(zone).name();
+        if (name == null) {
+            return null;
+        }
         ZoneAbbreviations.requireUndisputed(word, name);
         return word.matches("[a-z]+") && word.equalsIgnoreCase(posixWord(name))
-                ? named(name)
-                : ZoneAbbreviations.meaning(word, named(name));
+                ? named(zone)
+                : ZoneAbbreviations.meaning(word, named(zone));
     }
 
     /** What stands before the offset in a zone such as {@code EST5}, and is its only abbreviation; null for a region. */
@@ -85,7 +90,9 @@ public final class SessionZones {
 
     /** The zone of a {@link #spelling}. */
     public static ZoneId named(String name) {
-        ZoneId zone = TimeZones.findFullyNamed(name);
+        ZoneSetting setting = ZoneSetting.of(name);
+        ZoneId zone =
+                setting.name() == null ? ZoneOffset.UTC : TimeZones.findFullyNamed(setting.name(), setting.version());
         if (zone == null) {
             throw Errors.invalidParameter("invalid value for parameter \"TimeZone\": \"" + name + "\"");
         }

@@ -2,7 +2,6 @@ package io.freshet.expr.value;
 
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
-import com.ibm.icu.util.TimeZone;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Resources;
 import java.time.DateTimeException;
@@ -41,7 +40,7 @@ public final class TimeZones {
     /** The zone of this name or abbreviation, in any case; 22023 if there is none. */
     public static ZoneId named(String name, @Nullable String session) {
         Abbreviation abbreviation = abbreviation(Ascii.lower(name), session);
-        return abbreviation != null ? abbreviation.zone : fullyNamed(name);
+        return abbreviation != null ? abbreviation.zone : fullyNamed(name, session);
     }
 
     /** As {@link #named}, for counting days: an abbreviation that has had several meanings stands for its whole region. */
@@ -52,16 +51,11 @@ public final class TimeZones {
             return ZoneAbbreviations.hasChanged(word, region) ? region : named(name, session);
         }
         List<String> entry = ABBREVIATIONS.get(word);
-        return entry != null && entry.get(1).contains("/") ? fullyNamed(entry.get(1)) : named(name, session);
+        return entry != null && entry.get(1).contains("/") ? fullyNamed(entry.get(1), session) : named(name, session);
     }
 
-    /** IANA's name for the release of the rules, such as 2026c. */
-    public static String rulesVersion() {
-        return TimeZone.getTZDataVersion();
-    }
-
-    static ZoneId fullyNamed(String name) {
-        ZoneId zone = findFullyNamed(name);
+    static ZoneId fullyNamed(String name, @Nullable String session) {
+        ZoneId zone = findFullyNamed(name, ZoneSetting.of(session).version());
         if (zone == null) {
             throw Errors.invalidParameter("time zone \"" + name + "\" not recognized");
         }
@@ -69,8 +63,8 @@ public final class TimeZones {
     }
 
     /** A region, or a name with an offset as POSIX writes it, for which west of Greenwich is positive. */
-    static @Nullable ZoneId findFullyNamed(String name) {
-        ZoneId region = ZoneDatabase.find(Ascii.lower(name));
+    static @Nullable ZoneId findFullyNamed(String name, int version) {
+        ZoneId region = ZoneDatabase.find(Ascii.lower(name), version);
         Matcher posix = POSIX.matcher(name);
         if (region != null || !posix.matches()) {
             return region;
@@ -97,8 +91,9 @@ public final class TimeZones {
             return own == null ? null : new Abbreviation(own, false);
         }
         String meaning = entry.get(1);
-        ZoneId zone =
-                meaning.contains("/") ? fullyNamed(meaning) : ZoneOffset.ofTotalSeconds(Integer.parseInt(meaning));
+        ZoneId zone = meaning.contains("/")
+                ? fullyNamed(meaning, session)
+                : ZoneOffset.ofTotalSeconds(Integer.parseInt(meaning));
         zone = Objects.requireNonNullElse(ZoneAbbreviations.meaning(lowerCase, zone), zone);
         return new Abbreviation(zone, entry.size() > 2);
     }

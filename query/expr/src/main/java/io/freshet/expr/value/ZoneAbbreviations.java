@@ -39,6 +39,8 @@ final class ZoneAbbreviations {
 
     private static final Map<ZoneId, Meanings> MEANINGS = new ConcurrentHashMap<>();
 
+    private static final Map<ZoneId, DateTimeZone> EARLIER = new ConcurrentHashMap<>();
+
     /** @param changed the words that have stood for two offsets, or for both standard and summer time */
     private record Meanings(Map<String, ZoneId> zones, Set<String> changed) {}
 
@@ -123,6 +125,11 @@ final class ZoneAbbreviations {
     }
 
     private static @Nullable DateTimeZone rulesOf(ZoneId region) {
+        for (EarlierZones.Zone earlier : EarlierZones.ALL) {
+            if (region.getId().equals(ZoneDatabase.idOf(earlier))) {
+                return EARLIER.computeIfAbsent(region, _ -> earlier.abbreviations());
+            }
+        }
         return DateTimeZone.getProvider().getZone(ZoneDatabase.nameOf(region));
     }
 }

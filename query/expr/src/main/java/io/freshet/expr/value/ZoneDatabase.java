@@ -6,6 +6,7 @@ import com.ibm.icu.util.DateTimeRule;
 import com.ibm.icu.util.TimeZone;
 import com.ibm.icu.util.TimeZoneRule;
 import com.ibm.icu.util.TimeZoneTransition;
+import io.freshet.core.ClusterVersion;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,8 +57,12 @@ final class ZoneDatabase extends ZoneRulesProvider {
     private static final char ABBREVIATED = '~';
 
     static {
+        EarlierZones.ALL.stream()
+                .filter(EarlierZones.Zone::existed)
+                .forEach(zone -> RULES.put(idOf(zone), zone.rules()));
         registerProvider(new ZoneDatabase(
-                NAMES.values().stream().map(name -> PREFIX + name).collect(Collectors.toSet())));
+                Stream.concat(NAMES.values().stream().map(name -> PREFIX + name), RULES.keySet().stream())
+                        .collect(Collectors.toSet())));
     }
 
     private final Set<String> ids;
@@ -85,13 +90,26 @@ final class ZoneDatabase extends ZoneRulesProvider {
     }
 
     static @Nullable ZoneId find(String lowerCaseName) {
+        return find(lowerCaseName, ClusterVersion.spoken());
+    }
+
+    /** A region as a cluster version has it. Two versions give equal ids if they have the same rules. */
+    static @Nullable ZoneId find(String lowerCaseName, int version) {
+        EarlierZones.Zone earlier = EarlierZones.find(lowerCaseName, version);
+        if (earlier != null) {
+            return earlier.existed() ? ZoneId.of(idOf(earlier)) : null;
+        }
         String name = NAMES.get(lowerCaseName);
         return name == null ? null : ZoneId.of(PREFIX + name);
     }
 
     /** A zone's name as IANA spells it. */
     static String nameOf(ZoneId zone) {
-        return zone.getId().replace(PREFIX, "");
+        return zone.getId().substring(zone.getId().indexOf('/') + 1);
+    }
+
+    static String idOf(EarlierZones.Zone earlier) {
+        return "IANA." + earlier.lastVersion() + "/" + earlier.name();
     }
 
     @Override

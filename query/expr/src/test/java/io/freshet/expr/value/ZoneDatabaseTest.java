@@ -13,7 +13,7 @@ class ZoneDatabaseTest {
     @Test
     void theRulesAreNoOlderThanThoseOfPostgres18_6() {
         assertThat(TimeZone.getTZDataVersion()).isGreaterThanOrEqualTo("2026c");
-        assertThat(TimeZones.fullyNamed("America/Vancouver")
+        assertThat(TimeZones.fullyNamed("America/Vancouver", null)
                         .getRules()
                         .getOffset(Instant.parse("2027-01-15T12:00:00Z")))
                 .isEqualTo(ZoneOffset.ofHours(-7));

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -48,6 +49,10 @@ final class Context {
     private static final int SMALL_OPERAND_NODES = 32;
 
     final Environment environment;
+
+    /** Read before anything is bound. If it is raised meanwhile, a view counts as the earlier one's, and is planned again. */
+    final int clusterVersion = ClusterVersion.spoken();
+
     final Resolver resolver;
     final Databases databases;
     final ColumnIds ids = new ColumnIds();

@@ -248,7 +248,7 @@ final class DefinitionBinder {
                 wording.editions().isEmpty() ? null : context.text.references(plan),
                 null,
                 context.environment.zone(),
-                ViewDef.DIALECT,
+                Integer.toString(context.clusterVersion),
                 context.environment.nowMicros() == 0 ? null : context.environment.nowMicros(),
                 null,
                 wording);

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the views that another dialect planned, and those that use the whole rows of a table, or name an enum, that has changed. */
+/** Finds the views that another dialect or an earlier cluster version planned, and those that use the whole rows of a table, or name an enum, that has changed. */
 public final class OutdatedViews {
     private OutdatedViews() {}
 
@@ -25,17 +25,18 @@ public final class OutdatedViews {
      * Those that are not being replaced, in sets that must be planned together. Views of another dialect that read each
      * other are one set, inputs first, so that each is filled once and over new inputs. Any other view is alone.
      */
-    public static List<List<ViewDef>> in(Catalog catalog) {
+    public static List<List<ViewDef>> in(Catalog catalog, int clusterVersion) {
         List<List<ViewDef>> sets = new ArrayList<>();
         KnownEnums enums = new KnownEnums(catalog);
         Set<Long> editions = editionsIn(catalog);
         catalog.views().stream()
-                .filter(view -> view.isOfThisDialect()
-                        && view.failure() == null
-                        && (new FollowedTables(catalog).usesAlteredRows(view.plan())
-                                || holdsReplacedQueries(view, editions)
-                                || readsRetired(view, catalog)
-                                || enums.hasChangedCast(view)))
+                .filter(ViewDef::isOfThisDialect)
+                .filter(view -> view.version() < clusterVersion
+                        || (view.failure() == null
+                                && (new FollowedTables(catalog).usesAlteredRows(view.plan())
+                                        || holdsReplacedQueries(view, editions)
+                                        || readsRetired(view, catalog)
+                                        || enums.hasChangedCast(view))))
                 .forEach(view -> sets.add(List.of(view)));
         sets.addAll(connect(
                 catalog.views().stream().filter(view -> !view.isOfThisDialect()).toList()));

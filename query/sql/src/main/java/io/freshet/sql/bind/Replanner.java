@@ -39,6 +39,8 @@ import java.util.function.UnaryOperator;
 public final class Replanner {
     private static final String FOR_POSTGRES = "can't follow a change in PostgreSQL";
 
+    private static final String FOR_THIS_RELEASE = "can't be planned by this release";
+
     private final Catalog catalog;
     private final Predicate<ViewDef> isDue;
     private final String trouble;
@@ -128,8 +130,7 @@ public final class Replanner {
      */
     public static List<CatalogChange.Replanned> renew(
             Catalog catalog, List<ViewDef> views, Consumer<ViewDef> check, LongSupplier newIds) {
-        Replanner replanner = new Replanner(
-                catalog, view -> !view.isOfThisDialect(), "can't be planned by this release", check, newIds);
+        Replanner replanner = new Replanner(catalog, view -> !view.isOfThisDialect(), FOR_THIS_RELEASE, check, newIds);
         ViewDef first = views.getFirst();
         if (!first.isOfThisDialect()) {
             return replanner.changesTo(views);
@@ -145,6 +146,22 @@ public final class Replanner {
         }
         return replanner.withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
                 .toList();
+    }
+
+    /**
+     * Brings a view up to a later cluster version. It is kept, rows and all, if its query gives the same plan there and uses no zone that
+     * has changed. Otherwise it is replaced, with those of its readers that must follow other columns.
+     */
+    public static List<CatalogChange> raise(
+            Catalog catalog, ViewDef view, int version, Consumer<ViewDef> check, LongSupplier newIds) {
+        Replanner replanner = new Replanner(catalog, each -> each.id() == view.id(), FOR_THIS_RELEASE, check, newIds);
+        if (Meanings.areTheSame(view, replanner.nextOf(view))) {
+            return List.of(new CatalogChange.KeepView(view.id(), version));
+        }
+        return Lists.map(
+                replanner.changesTo(catalog.views()),
+                each -> new CatalogChange.RenewView(new CatalogChange.Replanned(
+                        each.predecessor(), each.view().atVersion(version))));
     }
 
     /** New definitions of the views whose plans hold a plain view's or function's query, which this catalog has replaced. */

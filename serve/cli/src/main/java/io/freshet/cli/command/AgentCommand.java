@@ -1,9 +1,9 @@
 package io.freshet.cli.command;
 
-import io.freshet.runtime.config.SpokenVersion;
-import io.freshet.core.Versions;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Agent;
+import io.freshet.core.Versions;
+import io.freshet.runtime.config.SpokenVersion;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +22,9 @@ final class AgentCommand extends ClusterCommand {
             description = "This machine in the cluster file. The default is found by its name or address.")
     private @Nullable String machine;
 
-    @Option(names = "--check", description = "Only check that this release accepts the cluster file and speaks its version.")
+    @Option(
+            names = "--check",
+            description = "Only check that this release accepts the cluster file and speaks its version.")
     private boolean onlyChecks;
 
     @Override

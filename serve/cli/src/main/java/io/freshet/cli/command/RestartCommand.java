@@ -21,7 +21,9 @@ final class RestartCommand extends ClusterCommand {
             description = "How many machines may have nodes down at a time. The default is a tenth of them.")
     private @Nullable Integer machinesAtOnce;
 
-    @Option(names = "--keep-version", description = "Don't raise the version, so that the earlier release can still take over again.")
+    @Option(
+            names = "--keep-version",
+            description = "Don't raise the version, so that the earlier release can still take over again.")
     private boolean keepsVersion;
 
     @Override

@@ -1,10 +1,10 @@
 package io.freshet.cli.command;
 
-import io.freshet.runtime.config.VersionException;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
 import io.freshet.core.SqlException;
+import io.freshet.runtime.config.VersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -44,7 +44,7 @@ public final class RootCommand {
             ApplyCommand.class,
             DrainCommand.class,
             RestartCommand.class,
-VersionsCommand.class,
+            VersionsCommand.class,
             NodeCommand.class,
             CertificateCommand.class,
             ReplaceCommand.class,
@@ -108,8 +108,12 @@ VersionsCommand.class,
         return switch (e) {
             case CompletionException _, UncheckedIOException _ when e.getCause() != null -> describe(e.getCause());
             case FileSystemException file when file.getReason() == null -> file.getMessage() + ": " + reasonOf(file);
-            case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _, VersionException _ ->
-                Objects.requireNonNullElse(e.getMessage(), e.toString());
+            case CommandException _,
+                    BenchException _,
+                    SqlException _,
+                    IllegalArgumentException _,
+                    IOException _,
+                    VersionException _ -> Objects.requireNonNullElse(e.getMessage(), e.toString());
             default -> e.toString();
         };
     }

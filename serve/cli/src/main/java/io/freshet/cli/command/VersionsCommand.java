@@ -10,7 +10,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "versions", description = "Show the cluster's version, and the build that each node runs.")
 final class VersionsCommand extends ClusterCommand {
-    @Option(names = "--raise", description = "First raise it to this release's, if every node speaks that. There is no way back.")
+    @Option(
+            names = "--raise",
+            description = "First raise it to this release's, if every node speaks that. There is no way back.")
     private boolean raises;
 
     @Override
@@ -23,7 +25,8 @@ final class VersionsCommand extends ClusterCommand {
         }
         try (Admin admin = new Admin(cluster.config())) {
             Builds builds = Builds.of(admin);
-            out().println("The cluster is at version " + admin.env().current().version().get() + ".");
+            out().println("The cluster is at version "
+                    + admin.env().current().version().get() + ".");
             builds.describe().forEach(out()::println);
         }
     }

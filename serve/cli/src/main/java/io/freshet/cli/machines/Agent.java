@@ -1,8 +1,5 @@
 package io.freshet.cli.machines;
 
-import io.freshet.runtime.real.ProcessImage;
-import java.nio.file.Path;
-import java.util.Optional;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -13,15 +10,18 @@ import io.freshet.controller.healing.Offers;
 import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.ProcessImage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileLock;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ public final class Agent implements AutoCloseable {
 
     private static final Duration RETRY_RELEASE = Duration.ofSeconds(10);
 
-private final ClusterFolder folder;
+    private final ClusterFolder folder;
     private final NodeProcesses processes;
     private final String machine;
     private final PrintWriter log;
@@ -47,7 +47,7 @@ private final ClusterFolder folder;
     private final Map<String, Ward> wards = new LinkedHashMap<>();
     private volatile ClusterConfig config;
     private boolean closed;
-private long nextReleaseNanos = System.nanoTime();
+    private long nextReleaseNanos = System.nanoTime();
 
     /** A node of this machine. */
     private static final class Ward {
@@ -128,8 +128,10 @@ private long nextReleaseNanos = System.nanoTime();
             follow(admin.config());
         }
         Launcher.ofThisProcess().ifPresent(this::followRelease);
-for (Ward ward : wards.values()) { if (ward.process != null && !isAlive(ward)) {
-                ended(ward, ward.process); }
+        for (Ward ward : wards.values()) {
+            if (ward.process != null && !isAlive(ward)) {
+                ended(ward, ward.process);
+            }
             if (ward.process == null && System.nanoTime() - ward.dueNanos >= 0) {
                 start(ward);
             }
@@ -189,7 +191,8 @@ for (Ward ward : wards.values()) { if (ward.process != null && !isAlive(ward)) {
                 : ward.process != null && !NodeProcesses.hasEnded(ward.process);
     }
 
-    private void ended(Ward ward, ProcessHandle process) { int status = ward.child == null ? ProcessImage.reap(process.pid()).orElse(-1) : ward.child.exitValue();
+    private void ended(Ward ward, ProcessHandle process) {
+        int status = ward.child == null ? ProcessImage.reap(process.pid()).orElse(-1) : ward.child.exitValue();
         Duration wait = Exits.timeDown(status).orElseGet(() -> ward.backoff.afterFailure(System.nanoTime()));
         say(ward.spec.name() + " ended" + (status < 0 ? "" : " with status " + status) + ", and starts again in "
                 + wait.toMillis() + " ms");

@@ -43,7 +43,8 @@ public record Builds(List<String> nodes, Map<String, Build> answers) {
     /** Fails unless every node has said that it speaks the version. */
     void requireAllSpeak(int version) {
         List<String> unable = nodes.stream()
-                .filter(node -> !answers.containsKey(node) || !answers.get(node).versions().include(version))
+                .filter(node -> !answers.containsKey(node)
+                        || !answers.get(node).versions().include(version))
                 .toList();
         require(
                 unable.isEmpty(),

@@ -5,10 +5,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-
 import java.util.List;
 import java.util.Optional;
-
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +16,6 @@ import java.util.stream.Stream;
  * @param own the installation that it led to
  */
 record Launcher(Path called, Path own) {
-    
 
     /** Nothing if the JVM was started by hand. */
     static Optional<Launcher> ofThisProcess() {
@@ -44,7 +41,9 @@ record Launcher(Path called, Path own) {
                     .start();
             String said = new String(trial.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             int status = trial.onExit().join().exitValue();
-            return status == 0 ? Optional.empty() : Optional.of(said.lines().reduce("status " + status, (_, later) -> later));
+            return status == 0
+                    ? Optional.empty()
+                    : Optional.of(said.lines().reduce("status " + status, (_, later) -> later));
         } catch (IOException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }

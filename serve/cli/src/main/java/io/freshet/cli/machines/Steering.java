@@ -1,7 +1,5 @@
 package io.freshet.cli.machines;
 
-import io.freshet.runtime.admin.Build;
-import io.freshet.core.Versions;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -10,6 +8,9 @@ import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.load.RunLoad;
+import io.freshet.core.Versions;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
@@ -133,6 +134,12 @@ public final class Steering implements AutoCloseable {
      */
     public void restartAll(@Nullable Integer machinesAtOnce, Consumer<NodeSpec> before) throws IOException {
         ClusterConfig config = refresh();
+        controller.refreshCatalog().join();
+        List<String> behind = viewsBefore(Versions.OF_THIS_BUILD.oldest());
+        require(
+                behind.isEmpty(),
+                "the last upgrade has yet to replace " + describe(behind)
+                        + ": finish it with that release's versions --raise");
         int machines =
                 (int) config.nodes().stream().map(NodeSpec::machine).distinct().count();
         RestartOrder order =
@@ -179,6 +186,10 @@ public final class Steering implements AutoCloseable {
             progress.accept("Raising the cluster to version " + newest);
             commit(Membership.Change.raisingTo(newest));
         }
+        controller.refreshCatalog().join();
+        await(() -> Optional.of(viewsBefore(newest))
+                .filter(behind -> !behind.isEmpty())
+                .map(behind -> describe(behind) + " to be brought up to version " + newest));
     }
 
     /** Has every voter of the view stores begin again on an empty folder, and returns when they have. */
@@ -392,6 +403,13 @@ public final class Steering implements AutoCloseable {
 
     private void commit(Membership.Change change) throws IOException {
         folder.saveMembership(controller.changeMembership(change).join());
+    }
+
+    private List<String> viewsBefore(int version) {
+        return controller.catalog().views().stream()
+                .filter(view -> view.version() > 0 && view.version() < version)
+                .map(ViewDef::name)
+                .toList();
     }
 
     private List<String> draining() {

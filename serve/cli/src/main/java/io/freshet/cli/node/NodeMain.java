@@ -1,9 +1,8 @@
 package io.freshet.cli.node;
 
-import io.freshet.core.ClusterVersion;
-import io.freshet.runtime.config.VersionException;
 import io.freshet.connect.capture.CaptureNode;
 import io.freshet.controller.ControllerNode;
+import io.freshet.core.ClusterVersion;
 import io.freshet.gateway.GatewayNode;
 import io.freshet.postgres.PostgresConnector;
 import io.freshet.postgres.PostgresSources;
@@ -12,6 +11,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.VersionException;
 import io.freshet.runtime.real.NodeProcess;
 import io.freshet.sinks.RealTargets;
 import io.freshet.source.ReplicaNode;
@@ -42,7 +42,7 @@ public final class NodeMain {
 
     public static void run(Path clusterFile, String name, Path folder) throws IOException, InterruptedException {
         ClusterVersion.startAtOldest();
-System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
+        System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
         Long owner = Long.getLong(OWNER_PROPERTY);
         if (owner != null) {
             endWith(owner);

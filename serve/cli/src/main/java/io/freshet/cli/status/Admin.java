@@ -1,12 +1,11 @@
 package io.freshet.cli.status;
 
-import io.freshet.runtime.config.VersionException;
-import io.freshet.core.Versions;
 import io.freshet.cli.CommandException;
 import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.KnownMoves;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Versions;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
@@ -16,10 +15,10 @@ import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.VersionException;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
-
 import io.freshet.runtime.real.NettyEnv;
 import io.freshet.runtime.roll.Heard;
 import io.freshet.runtime.roll.RollReader;
@@ -86,7 +85,10 @@ public final class Admin implements AutoCloseable {
                 .toList();
         try (Admin admin = inAHurry(config)) {
             CommandException.require(
-                    admin.client.firstFormat(asked, PATIENCE).map(Versions.OF_THIS_BUILD::include).orElse(true),
+                    admin.client
+                            .firstFormat(asked, PATIENCE)
+                            .map(Versions.OF_THIS_BUILD::include)
+                            .orElse(true),
                     "the cluster's nodes are of another release: use that release's command, or stop them all and start them with this one");
         }
     }

@@ -52,6 +52,7 @@ public final class ViewRenewal {
 
     private long unchangedAt = -1;
     private long settledVersion = -1;
+    private int clusterVersion;
     private boolean isAsking;
 
     private ViewRenewal(Env env, ControllerClient controller, LongSupplier newIds) {
@@ -65,6 +66,12 @@ public final class ViewRenewal {
     }
 
     private void renewSome() {
+        // The membership has it only once the whole process speaks it.
+        if (clusterVersion != env.config().spokenVersion()) {
+            clusterVersion = env.config().spokenVersion();
+            settledVersion = -1;
+            unchangedAt = -1;
+        }
         Catalog catalog = controller.catalog();
         if (isAsking || catalog.version() == settledVersion || !controller.isConnected()) {
             return;
@@ -74,7 +81,7 @@ public final class ViewRenewal {
             unchanged.clear();
             unchangedAt = catalog.version();
         }
-        List<List<ViewDef>> outdated = OutdatedViews.in(catalog);
+        List<List<ViewDef>> outdated = OutdatedViews.in(catalog, clusterVersion);
         shares.keySet()
                 .retainAll(outdated.stream().map(views -> views.getFirst().id()).collect(Collectors.toSet()));
         List<List<ViewDef>> waiting = outdated.stream()
@@ -82,7 +89,7 @@ public final class ViewRenewal {
                 .toList();
         settledVersion = waiting.isEmpty() ? catalog.version() : -1;
         List<Long> firsts = new ArrayList<>();
-        List<CatalogChange.Replanned> renewed = new ArrayList<>();
+        List<CatalogChange> renewed = new ArrayList<>();
         long deadline = env.nanoTime() + PLANNING.toNanos();
         int most = SETS_AT_A_TIME;
         for (List<ViewDef> views : waiting) {
@@ -92,7 +99,7 @@ public final class ViewRenewal {
                 break;
             }
             handled.add(first);
-            if (renewed.addAll(Replanner.renew(catalog, views, Dataflow::check, newIds))) {
+            if (renewed.addAll(changesFor(views, catalog))) {
                 firsts.add(first);
             } else {
                 unchanged.add(first);
@@ -106,19 +113,33 @@ public final class ViewRenewal {
         }
     }
 
-    private void request(List<Long> firsts, List<CatalogChange.Replanned> renewed) {
+    private List<CatalogChange> changesFor(List<ViewDef> views, Catalog catalog) {
+        ViewDef first = views.getFirst();
+        if (first.isOfThisDialect() && first.version() < clusterVersion) {
+            return Replanner.raise(catalog, first, clusterVersion, Dataflow::check, newIds);
+        }
+        return Replanner.renew(catalog, views, Dataflow::check, newIds).stream()
+                .<CatalogChange>map(CatalogChange.RenewView::new)
+                .toList();
+    }
+
+    private static void announce(CatalogChange change) {
+        if (change instanceof CatalogChange.RenewView(CatalogChange.Replanned renewed)) {
+            LOG.info(
+                    "computing view {} again, since its plan is outdated",
+                    renewed.view().name());
+        }
+    }
+
+    private void request(List<Long> firsts, List<CatalogChange> renewed) {
         isAsking = true;
         var _ = controller
-                .changeCatalog(renewed.stream()
-                        .<CatalogChange>map(CatalogChange.RenewView::new)
-                        .toList())
+                .changeCatalog(renewed)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             isAsking = false;
                             if (failure == null) {
-                                renewed.forEach(each -> LOG.info(
-                                        "computing view {} again, since its plan is outdated",
-                                        each.view().name()));
+                                renewed.forEach(ViewRenewal::announce);
                             } else {
                                 firsts.forEach(first -> shares.put(first, Math.ceilDiv(firsts.size(), 2)));
                             }

@@ -142,8 +142,9 @@ final class RunFactory {
             return plannedAlike(run, others);
         }
         return others.stream()
-                .filter(other -> other.workers().getFirst().hasBuildOf(run.workers().getFirst()))
-.filter(other -> canBeCopied(other, healths.get(other.id()), run.views()))
+                .filter(other ->
+                        other.workers().getFirst().hasBuildOf(run.workers().getFirst()))
+                .filter(other -> canBeCopied(other, healths.get(other.id()), run.views()))
                 .min(Comparator.comparing(other -> healths.containsKey(other.id())
                         && healths.get(other.id()).leased()))
                 .map(run::copying)

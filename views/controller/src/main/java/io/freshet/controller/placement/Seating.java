@@ -1,7 +1,5 @@
 package io.freshet.controller.placement;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import io.freshet.controller.placement.Footprint.Overlap;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -13,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the workers of a run. Before all else it keeps the copies of a group apart: never on one worker, and where
@@ -100,14 +100,16 @@ final class Seating {
         }
         // An upgrade is under way. The build with most to give gets the run, and the other has room for the next copy.
         Map<String, List<Seat>> byBuild = open.stream()
-                .collect(Collectors.groupingBy(seat -> String.valueOf(seat.worker.build()), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        seat -> String.valueOf(seat.worker.build()), TreeMap::new, Collectors.toList()));
         return byBuild.values().stream()
                 .map(alike -> chooseAmong(alike, ranges, weight, primary, others, Math.max(copiesToCome - 1, 0)))
                 .max(Comparator.comparingInt(List::size))
                 .orElseThrow();
     }
 
-    private List<Seat> chooseAmong(List<Seat> some, int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
+    private List<Seat> chooseAmong(
+            List<Seat> some, int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
         Map<Overlap, List<Seat>> byOverlap = new HashMap<>();
         some.forEach(seat -> byOverlap
                 .computeIfAbsent(others.overlap(seat), _ -> new ArrayList<>())

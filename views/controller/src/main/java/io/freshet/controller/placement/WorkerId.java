@@ -1,7 +1,8 @@
 package io.freshet.controller.placement;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One life of a worker. A worker's state dies with its process, so what was placed on an earlier life is lost.
  *

@@ -21,8 +21,8 @@ class PeersTest {
     static Stream<Arguments> others() {
         return Stream.of(
                 Arguments.of(Routing.of("one", PLAN), "rows"),
-                Arguments.of(Routing.of("one", List.of("Scan a.t (k, v)", "Exchange by t.v", "Output")), "another plan"),
-                
+                Arguments.of(
+                        Routing.of("one", List.of("Scan a.t (k, v)", "Exchange by t.v", "Output")), "another plan"),
                 Arguments.of(Routing.of("two", PLAN), "worker-2 is of another build"));
     }
 
