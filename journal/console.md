@@ -37,7 +37,7 @@ role's chart would show other roles' views stalling.
 It is sent whole each second, rather than as differences. At 6,000 views that is 633 kB, and 42 kB compressed, so a
 second protocol would save little. Tables draw only the rows in sight. There is no framework and no build step: 60 lines
 make elements from text, and a content security policy that forbids parsing markup keeps it that way.
-[Monitoring](../docs/operations/monitoring.md#with-6000-views-and-1000-nodes) has the timings.
+[Another entry](runs-of-features.md#the-console-with-6000-views-and-1000-nodes) has the timings.
 
 A browser opens six connections to a host. Four streams for the demo's board and one for the picked view would leave a
 second window none, so the board polls.

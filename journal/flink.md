@@ -1,7 +1,7 @@
 # Comparing with Flink
 
 The question was how much CPU Flink SQL needs for Lumen's views, at its best, on the very changes that Freshet got.
-[The result](../docs/reference/flink.md) was at first 6 times the workers', against a target of 10.
+[The result](runs-beside-flink.md) was at first 6 times the workers', against a target of 10.
 
 A shared generator would not give the same changes, because Lumen's commits depend on when earlier ones were
 acknowledged. So Flink replays the history that `bench` writes for its oracle, and the same oracle checks it.

@@ -33,7 +33,7 @@ five rounds of exchange, however little changed.
 
 We built the last two, since leaps alone leave a standby trailing, and busy readers can pin every moment. In the
 simulation, with 4 to 5 ms between nodes, views are under 1 s old within 5 s of a 30 s stall
-(`ClusterSimulationTest`). `docs/faults.md` has the figures from real machines.
+(`ClusterSimulationTest`). [Another entry](runs-under-faults.md) has the figures from real machines.
 
 Catching up faster moved the cost elsewhere. In one `bulk-load` run at scale 0.25, views over other sources stayed near
 100 ms through the stall, but reached 1.9 s in the three seconds of catching up. Commits and reads hardly noticed, so we

@@ -75,7 +75,7 @@ The experiment's hold had no expiry. Options for one:
   request is one simple-protocol message, because the idle timer starts only when a request is complete. We chose this.
 
 The trigger's `WHEN` clause sets a transaction-local flag, so a million-row transaction queues one event and holds the shared lock only
-while it commits. [The manual](../docs/guides/postgres.md#figures) has what it costs.
+while it commits. [Another entry](runs-over-postgres.md) has what it costs.
 
 A wrong guess: that a hold at every moment would be as cheap as in the first experiment, which cost 6%. On separate machines, at 20,000 commits
 a second, the holds ran back to back. A third of the busiest primary's sessions were waiting for the lock, and the backlog made each hold

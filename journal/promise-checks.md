@@ -83,11 +83,11 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P37 | From each acknowledgement to the first frontier that holds it. | **broken** at `d5e79b1b` | Open: [big-update-puts-a-postgres-source-behind](../bugs/timed/big-update-puts-a-postgres-source-behind.py). With built-in sources it held in [the benchmark](../docs/reference/benchmark.md#figures) at `32bb01bb`. |
+| P37 | From each acknowledgement to the first frontier that holds it. | **broken** at `d5e79b1b` | Open: [big-update-puts-a-postgres-source-behind](../bugs/timed/big-update-puts-a-postgres-source-behind.py). With built-in sources it held in [the benchmark](runs-of-features.md) at `32bb01bb`. |
 | P38 | The same, from the blow until the cluster is whole. | held at `768a6029` | `FRESH` in one run of ten faults at full load: 1.76 s at worst. On a small, busy machine, a fault just after a row of many megabytes cost up to 2.2 s. |
 | P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
 | P40 | The same, during `freshet restart`. | held at `38105ffe` | 1.0 s at worst in three runs of [the benchmark](bugs/rolling-restart-puts-views-behind.md). |
-| P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](../docs/operations/faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). |
+| P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](runs-under-faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). |
 | P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md), and 1.4 s in a rolling restart. Under a light load, `partition` cost 1.5 s at worst, at `a71dde28`. With five gateways at `c2f4851c`, a subscriber of the one that was cut off was 6.3 s behind, on a busy machine. The cause is not known. Six later cuts among four gateways cost 1.7 s at worst. |
 | P43 | P37, for those views. | not checked | Not checked as a whole since the fix of [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). Earlier: `FRESH` for the other views in `lag-all`, `partition`, `standby-lag` and `cut`, under a light load: 0.25 s at worst. |
 | P44 | The time until every subscriber is current. | **broken** at `41958d1f` | Open: [three-failures-recover-slowly](../bugs/timed/three-failures-recover-slowly.py). After a wrong clock, the views of P17 stay stale too. |
@@ -119,7 +119,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | P55 | `up` after the biggest load, on the same memory. | held at `42bca391` | [many-small-tables-cannot-start-again](../bugs/crash/many-small-tables-cannot-start-again.py), [many-small-views-kill-the-stores](../bugs/crash/many-small-views-kill-the-stores.py), [big-catalog-kills-the-controllers](../bugs/crash/big-catalog-kills-the-controllers.py). No run fills a cluster with rows. |
 | P56 | P1 to P13, on a plan so small that files appear. | held at `a50a77ca` | `spills/*`, `disks/rot`, and Lumen with a few MB of memory for each node's data. |
 | P57 | A probe of each limit. | held at `1b7b3986` | [limits](../testing/checker/probes/limits.py), `probes/refusals`. Not tried: the copies of a row, the operators in one view's path, waiting HTTP requests, and the budgets that clients share. |
-| P58 | The last third of an hour is within a fifth of the middle. | held at `f5b19908` | `LEVEL`, in an hour at 4% of Lumen with three transactions of 5 million rows. At a tenth it [missed](../docs/operations/faults.md#known-misses) at `9b8c063`, where a disk grew by 28%, and that has not been run again. |
+| P58 | The last third of an hour is within a fifth of the middle. | held at `f5b19908` | `LEVEL`, in an hour at 4% of Lumen with three transactions of 5 million rows. At a tenth it [missed](runs-under-faults.md#known-misses) at `9b8c063`, where a disk grew by 28%, and that has not been run again. |
 
 ## Backups, upgrades and membership
 
@@ -149,7 +149,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | --- | --- | --- | --- |
 | P71 | The same query on both, once and as a view. | **broken** at `a9f0644d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/promise/xml-cast-to-text-loses-its-declaration.py). |
 | P72 | Codes on both. Under faults, only classes 08, 40, 53, 57 and 58. | not checked | Not checked as a whole since the fix of [declared-enum-fails-after-another-source-is-dropped](../bugs/promise/declared-enum-fails-after-another-source-is-dropped.py). Earlier: [unknown-setting-of-postgres-is-called-unrecognized](../bugs/promise/unknown-setting-of-postgres-is-called-unrecognized.sql), [conflict-with-a-copy-is-called-a-duplicate-key](../bugs/promise/conflict-with-a-copy-is-called-a-duplicate-key.py). `CLEAR_ERRORS`, [corners-of-transactions-differ](../bugs/sql/corners-of-transactions-differ.sql) and [rare-statements-differ](../bugs/sql/rare-statements-differ.sql) passed. |
-| P73 | The same query on both. | not checked | Not checked as a whole since the fix of [inferred-parameter-takes-a-columns-collation](../bugs/wrong/inferred-parameter-takes-a-columns-collation.py). Earlier: [cursor-whose-order-needs-no-last-sort-keeps-its-zone](../bugs/sql/cursor-whose-order-needs-no-last-sort-keeps-its-zone.sql). After a change of zone, [some cursors](../docs/guides/clients.md) are refused, and some follow one of two plans that PostgreSQL may choose. |
+| P73 | The same query on both. | not checked | Not checked as a whole since the fix of [inferred-parameter-takes-a-columns-collation](../bugs/wrong/inferred-parameter-takes-a-columns-collation.py). Earlier: [cursor-whose-order-needs-no-last-sort-keeps-its-zone](../bugs/sql/cursor-whose-order-needs-no-last-sort-keeps-its-zone.sql). After a change of zone, [some cursors](../docs/internals/sessions.md#settings-inside-a-statement) are refused, and some follow one of two plans that PostgreSQL may choose. |
 
 ## Security
 

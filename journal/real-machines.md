@@ -1,6 +1,6 @@
 # Lumen on 40 and on 250 machines
 
-The machines and the main results are [at the end](#results), and a later design's are in [the manual](../docs/operations/clusters.md#measured). These are all the runs, in order, one of each. Times are in milliseconds.
+The machines and the main results are [at the end](#results), and a later design's are in [another entry](runs-at-scale.md). These are all the runs, in order, one of each. Times are in milliseconds.
 
 | run | what was different | result |
 | --- | --- | --- |

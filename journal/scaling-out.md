@@ -93,7 +93,7 @@ fourth run in the table above, where `ss` gave each socket's packets and bytes.
 | a replica | 0.09 cores, and 0.0008 for each stream |
 
 Steps and heartbeats are thus counted twice for sources, stores and gateways, which errs on the safe side.
-[Sizing](../docs/operations/sizing.md) has the curves. These bent, and were changed:
+[Another entry](runs-at-scale.md) has the curves. These bent, and were changed:
 
 | at 4,000 workers | before | now |
 | --- | --- | --- |

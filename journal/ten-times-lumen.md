@@ -18,7 +18,7 @@ Three copies showed that relays of two cores held the driver back, and that work
 
 ## The runs
 
-One of each, in order, in 564 core-hours. [The manual](../docs/operations/clusters.md#measured) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**
+One of each, in order, in 564 core-hours. [Another entry](runs-at-scale.md) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**
 
 | run | what it showed |
 | --- | --- |

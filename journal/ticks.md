@@ -20,7 +20,7 @@ Most of these were measured only together, so the third column is mostly from pr
 | No concurrent refinement in gateways; reads keep to their tick | `30dc6b4b` | Gateways took 4.1 cores, from 5.1 on another day's host. |
 | [Generated codecs](generated-codecs.md) | `9d06b6dc` | See there. |
 
-Together: [11.5 to 13.0 cores](../docs/reference/benchmark.md#figures). A commit's median went from 6 ms to 11, and its p99 in a calm second from about 12 to about 25.
+Together: 11.5 to 13.0 cores. A commit's median went from 6 ms to 11, and its p99 in a calm second from about 12 to about 25.
 
 ## Who may be made to wait
 

@@ -1,4 +1,4 @@
-"""P57: a request past each limit of docs/reference/limits.md and docs/reference/sql.md is refused, leaves nothing, and its session goes on."""
+"""P57: a request past each limit of docs/reference/limits.md is refused, leaves nothing, and its session goes on."""
 
 import socket
 

@@ -19,7 +19,7 @@ public record SourceStatement(String name, Action action) implements Statement.U
      * second, they stood still without it, and had a p99 freshness of 501 ms with it. It is off by default because it puts a
      * trigger on the user's tables and makes commits wait, by 150 ms at most. That cost -8.6, 2.5 and 3.1% of a primary's
      * commits in three runs, and about 13% while it stays armed. Install it when a view's {@code waiting_for} asks for it.
-     * See journal/postgres-moments.md, and docs/guides/postgres.md for the runs.
+     * See journal/postgres-moments.md, and journal/runs-over-postgres.md for the runs.
      *
      * @param owner the URL to log in with, or null for the source's own
      */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Prints what the busiest node of each kind does, as docs/operations/sizing.md gives it. The arguments are the machines, the
+ * Prints what the busiest node of each kind does, as journal/runs-at-scale.md gives it. The arguments are the machines, the
  * copies of Lumen, and the replicas of each source.
  */
 final class ScaleStudy {

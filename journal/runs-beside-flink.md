@@ -1,4 +1,44 @@
-# Nexmark beside Flink SQL
+# Runs beside Flink
+
+These are the results and the terms of both comparisons with Flink SQL.
+
+## Lumen
+
+```sh
+bench/flink/run     # about 5 minutes, 32 cores and 64 GB
+```
+
+This runs `freshet bench` at a tenth of Lumen's size, where Flink's state fits in memory. Then Flink 2.3.0 gets the same
+rows, the first 1.2 million of the same commits and the same 600 views, as fast as it takes them. DuckDB checks the views
+of both. `--help` lists the options, and `flink.properties` has Flink's settings.
+
+On a 32-core AMD EPYC. The first two rows are one pair, on the same changes, with a little other work on the machine:
+
+```sh
+RATE=80000 bench/flink/run freshet DIR --workers 2
+bench/flink/run flink DIR table.exec.mini-batch.enabled=false parallelism.default=1
+```
+
+| | commits a second | cores | CPU for a commit | wrong views |
+| --- | --- | --- | --- | --- |
+| Freshet's workers, standbys included, one key range for each group | 80,000 | 2.2 | 28 µs | 0 |
+| Flink SQL at its cheapest: one subtask, no mini-batches | 22,000 | 7.3 | 333 µs | 0 |
+| Flink SQL at its fastest, as in `flink.properties`; two earlier runs | 33,000, 33,500 | 15.0, 15.3 | 455, 458 µs | 0 |
+
+**Flink takes 12 times the workers' CPU** at its cheapest. With more workers Freshet splits a busy group into more ranges,
+which costs more for each commit.
+
+| | Freshet | Flink |
+| --- | --- | --- |
+| Counted | The workers: reading from replicas, computing twice, exchange and publishing | The whole process. Its input is already decoded in memory, its sinks add up a checksum, and it takes no checkpoints. |
+| Not counted | Sources, stores and gateways. The whole cluster took 13 cores. | What it would take to store and serve the views |
+| Rate | Fixed, and not shown to be its highest | Its highest with that setting |
+| Freshness | p99 of 101 ms | Not measured |
+| Right | At every frontier | At the end |
+
+[The journal](flink.md) has the other settings that we tried.
+
+## Nexmark
 
 ```sh
 bench/flink/run nexmark     # about 8 minutes, 4 cores and 16 GB
@@ -34,4 +74,4 @@ against those runs, which the command's own ratio counts, q9's is 3.1 and 2.7. W
 | Tables | May be updated and deleted from, so all state is kept | Declared append-only |
 | Windows (q5, q7) | `date_bin` and `GROUP BY`, current at every step. q5 adds up slices of 2 s, as Flink does inside. | `HOP` and `TUMBLE`, given once by watermark and then forgotten |
 
-The first third of the events is not timed. [The journal](../../journal/nexmark.md) says what was changed to get here.
+The first third of the events is not timed. [The journal](nexmark.md) says what was changed to get here.

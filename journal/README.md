@@ -1,0 +1,149 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry is true of
+its own time. [The manual](../docs/README.md) describes the present, and has [the current figures](../docs/figures.md). The story of each bug is in [bugs/](bugs).
+
+## Overview
+
+- [The first version, and what changed since](first-version.md)
+- [Checks of the promises](promise-checks.md)
+
+## Moments and consistency
+
+- [Real moments](real-moments.md)
+- [Replay positions and exactly-once capture](replay-positions-and-capture.md)
+- [The pace of moments, and catching up](pace-of-moments.md)
+- [One pace for all groups, or a pace for each](pace-of-each-group.md)
+- [Leases and takeover](leases-and-takeover.md)
+- [Writes that landed after their error](late-writes.md)
+
+## Sources, replication and storage
+
+- [The consensus library](consensus-library.md)
+- [Transactions on a serial primary](transactions.md)
+- [Savepoints that stay serializable](savepoints.md)
+- [What a commit costs a source](source-cost.md)
+- [A faster COPY](copy.md)
+- [Altering a table without a position](altering-tables.md)
+- [DDL and rows in one transaction, and serial keys](migration-records.md)
+- [State on disk](storage.md)
+- [Generated codecs](generated-codecs.md)
+
+## PostgreSQL sources and sinks
+
+- [Capturing PostgreSQL](postgres-capture.md)
+- [Real moments of PostgreSQL clusters](postgres-moments.md)
+- [Who owns the hold](postgres-hold-ownership.md)
+- [Following DDL, one table at a time](postgres-ddl.md)
+- [Big transactions of PostgreSQL's](postgres-big-transactions.md)
+- [Capture as a state machine](capture-as-a-state-machine.md)
+- [Copying in chunks](capture-in-chunks.md)
+- [The speed of a first copy](first-copy.md)
+- [The speed of PostgreSQL sources](postgres-speed.md)
+- [Sinks keep their state in their targets](sinks.md)
+
+## SQL and expressions
+
+- [The SQL front end](sql-front-end.md)
+- [How values are represented and expressions run](value-representation.md)
+- [Expressions: interpreted over column batches, or generated bytecode](interpreted-or-bytecode.md)
+- [Errors that optimisation can't change](errors-as-values.md)
+- [Naming a failing row](failing-rows.md)
+- [The order of rows](order-of-rows.md)
+- [Collations, and what a type carries](collations.md)
+- [Regular expressions](regular-expressions.md)
+- [JSON paths and shapes](json-paths-and-shapes.md)
+
+## Definitions
+
+- [A catalog of entries, checked once](catalog-of-entries.md)
+- [Switching a view and its dependents at one moment](replacing-views.md)
+- [A name passes to another view at one moment](renaming-at-one-moment.md)
+- [Plain views, functions and owners](plain-views-and-owners.md)
+- [The system catalogs are complete, and computed from one image](system-catalogs.md)
+
+## Plans and operators
+
+- [Plans that don't depend on how a query is written](plans.md)
+- [Sharing work between views](sharing.md)
+- [A few big groups, or many small ones](group-size.md)
+- [Windows, recursion and moving bounds](window-and-recursion.md)
+- [Searching instead of scanning](searching-instead-of-scanning.md)
+- [A join that explodes in a group that it shares](exploding-joins.md)
+- [Filling TPC-H's views](fills-of-tpch.md)
+
+## Workers and their state
+
+- [Scaling out: placement, exchange and hot keys](scaling-out.md)
+- [A run in one process: slices on a pool](slices.md)
+- [Small steps on many slices](small-steps-on-many-slices.md)
+- [One pushed stream for each worker and source](pushed-input.md)
+- [How many of a machine's workers get work](workers-at-work.md)
+- [A worker's state on disk](worker-state.md)
+- [A standby for every group, or checkpoints of worker state](standby-or-checkpoints.md)
+- [What workers' checkpoints cost the disk](checkpoint-traffic.md)
+- [Waiting standbys, leaps and readers' moments](waiting-standbys.md)
+- [A standby starts from a copy](copied-standbys.md)
+
+## Big steps
+
+- [Streaming a big step](streaming-big-steps.md)
+- [What a big step costs in the dataflow](big-step-state.md)
+- [Big steps without lockstep](free-passes.md)
+- [Idle cores, pauses, and a cluster's first big step](first-big-step.md)
+
+## Serving clients
+
+- [Deltas through the store's log, or beside it](deltas-through-consensus.md)
+- [Holding views for readers and subscribers](serving-views.md)
+- [Carrying commits and subscribers on the same loops](gateway.md)
+- [Commits and delivery: shared loops, or separate ones](commit-loops.md)
+- [Ticks, the short path and the spare follower](ticks.md)
+- [Reads that cost what their answers need](reads.md)
+- [Big work on loops that others depend on](held-loops.md)
+- [Limits that hold for many clients at once](limits.md)
+- [Watching 1,000 nodes from any gateway](console.md)
+
+## CPU and memory
+
+- [Where the cores and the tails went at full load](cost-of-a-step.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [What is left of Lumen's cost](cost-by-thread.md)
+- [JVM options for 34 nodes on one machine](collectors-and-compilers.md)
+- [Lumen in 20 GB](memory-plan.md)
+- [Starting 25 JVMs on two cores](launcher.md)
+
+## Many machines and their failures
+
+- [Changing a cluster while it serves](membership-and-moves.md)
+- [A design for upgrading without a stop](rolling-upgrade.md)
+- [Restarts and catching up](restarts.md)
+- [Restarts, failures and a big COPY at full load](worst-moments.md)
+- [Machines that are slow but answer](sick-machines.md)
+- [A machine that never returns](lost-machines.md)
+- [Lumen on 40 and on 250 machines](real-machines.md)
+- [Ten times Lumen](ten-times-lumen.md)
+- [A billion rows](billion-rows.md)
+
+## Testing
+
+- [Simulating the whole cluster](simulation.md)
+- [A checker that judges every frontier](fault-checker.md)
+- [What an hour of faults finds](hour-of-faults.md)
+- [PostgreSQL's regression queries](regression-suite.md)
+- [A quick, steady check](quick-check.md)
+- [Tests that failed by chance](tests-that-failed-by-chance.md)
+
+## Comparisons
+
+- [Comparing with Flink](flink.md)
+- [Nexmark](nexmark.md)
+- [Runs beside Flink](runs-beside-flink.md)
+
+## Earlier runs
+
+- [The benchmark at `2abe9e0` and before](earlier-figures.md)
+- [Runs of single features](runs-of-features.md)
+- [Runs under faults](runs-under-faults.md)
+- [Runs over PostgreSQL](runs-over-postgres.md)
+- [Runs at scale](runs-at-scale.md)
