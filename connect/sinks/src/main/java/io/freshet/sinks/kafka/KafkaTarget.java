@@ -202,7 +202,8 @@ public final class KafkaTarget implements Target {
         if (last != null && last.topicId().equals(topic.topicId().toString())) {
             return last;
         }
-        if (last == null && !isEmpty) {
+        // A holder may have sent records to a topic that was made again, before it noticed.
+        if (!isEmpty && (last == null || admin.hasOthersRecords(topic, isFenced))) {
             throw new TargetException(
                     TargetException.Kind.REFUSED,
                     "it has records that no sink wrote, whose keys would be deleted: use a new topic");

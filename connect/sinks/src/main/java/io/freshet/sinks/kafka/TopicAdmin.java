@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -113,11 +113,18 @@ final class TopicAdmin {
 
     /** Whether any record has been committed beyond these offsets, as when the progress topic has lost its end. */
     boolean hasRecords(Map<Integer, Long> after, Map<TopicPartition, Long> ends) {
-        AtomicBoolean found = new AtomicBoolean();
         consumer.assign(ends.keySet());
         ends.keySet().forEach(partition -> consumer.seek(partition, after.getOrDefault(partition.partition(), 0L)));
-        readTo(ends, _ -> found.set(true));
-        return found.get();
+        return readUntil(ends, _ -> true);
+    }
+
+    /** Whether anybody but a sink has committed a record. See {@link #readProgress} for how far it reads. */
+    boolean hasOthersRecords(TopicDescription described, boolean isFenced)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Long> ends = isFenced ? ends(described) : consumer.endOffsets(partitionsOf(described));
+        consumer.assign(ends.keySet());
+        consumer.seekToBeginning(ends.keySet());
+        return readUntil(ends, record -> record.headers().lastHeader(TopicWriter.FRONTIER_HEADER) == null);
     }
 
     /** Visits every committed record of the topic. */
@@ -130,9 +137,21 @@ final class TopicAdmin {
     }
 
     private void readTo(Map<TopicPartition, Long> ends, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
+        var _ = readUntil(ends, record -> {
+            visitor.accept(record);
+            return false;
+        });
+    }
+
+    /** Says whether it came to such a record. */
+    private boolean readUntil(Map<TopicPartition, Long> ends, Predicate<ConsumerRecord<byte[], byte[]>> wanted) {
         long movedAt = System.nanoTime();
         for (long left = unread(ends); left > 0; ) {
-            consumer.poll(POLL).forEach(visitor);
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+                if (wanted.test(record)) {
+                    return true;
+                }
+            }
             long before = left;
             left = unread(ends);
             if (left < before) {
@@ -142,6 +161,7 @@ final class TopicAdmin {
                         "the topic can't be read to its end: another producer's transaction may be open");
             }
         }
+        return false;
     }
 
     private long unread(Map<TopicPartition, Long> ends) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The transactions of a producer that has been initialised. */
 final class TopicWriter {
-    private static final String FRONTIER_HEADER = "freshet.frontier";
+    static final String FRONTIER_HEADER = "freshet.frontier";
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;

@@ -66,6 +66,7 @@ final class ChangeWriter {
     void flush() throws SQLException, TargetException {
         List<Write> writes = new ArrayList<>();
         if (progress != null) {
+            writes.add(new Write(table.lock(), List.of(), 0));
             writes.add(progress);
         }
         groups.entrySet().stream()
@@ -73,7 +74,7 @@ final class ChangeWriter {
                 .forEach(entry -> writes.add(write(entry.getKey(), entry.getValue())));
         int failed = writes.isEmpty() ? -1 : connection.write(writes);
         if (failed >= 0) {
-            throw failed == 0 && progress != null
+            throw writes.get(failed).equals(progress)
                     ? ProgressRow.moved()
                     : new TargetException(
                             TargetException.Kind.DIVERGED, "a statement changed other rows than it should");

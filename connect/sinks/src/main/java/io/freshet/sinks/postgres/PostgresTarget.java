@@ -179,9 +179,10 @@ public final class PostgresTarget implements Target {
     @Override
     public void publish(ViewVersion version) throws TargetException {
         transact(opened -> {
+            boolean hasRows = hasOwnRows(opened.table(), opened.progress(), opened.connection());
             opened.progress().publish(version);
             var _ = patiently(opened, () -> {
-                opened.staging().publish();
+                opened.staging().publish(hasRows);
                 opened.connection().commit();
                 return true;
             });
@@ -229,20 +230,31 @@ public final class PostgresTarget implements Target {
                 TargetTable.create(quoted, columns, open);
                 progress.create();
             } else if (progress.read().isEmpty()) {
-                requireAdoptable(TargetTable.describe(schema, destination.name(), columns, open), open);
+                requireAdoptable(TargetTable.describe(schema, destination.name(), columns, open), progress, open);
                 progress.create();
             }
             open.commit();
         }
         TargetTable table = TargetTable.describe(schema, destination.name(), columns, open);
+        if (!progress.isOfThisTable()) {
+            requireAdoptable(table, progress, open);
+        }
         return new Opened(open, table, progress, new StagingTable(open, table));
     }
 
-    private static void requireAdoptable(TargetTable table, TargetConnection open)
+    /** Refuses a table that has others. Reading it keeps any other table from taking its name until the transaction ends. */
+    private static boolean hasOwnRows(TargetTable table, ProgressRow progress, TargetConnection open)
             throws SQLException, TargetException {
-        if (open.hasRows(table.quoted())) {
+        boolean hasRows = open.hasRows(table.quoted());
+        if (hasRows && !progress.isOfThisTable()) {
             throw TargetTable.refusal("it has rows that no sink wrote, which would be deleted: empty it first");
         }
+        return hasRows;
+    }
+
+    private static void requireAdoptable(TargetTable table, ProgressRow progress, TargetConnection open)
+            throws SQLException, TargetException {
+        var _ = hasOwnRows(table, progress, open);
         if (!table.isIndexed()
                 && open.query(
                                 "SELECT FROM pg_class WHERE oid = to_regclass(?) AND pg_has_role(relowner, 'USAGE')",

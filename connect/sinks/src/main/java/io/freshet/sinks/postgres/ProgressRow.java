@@ -53,19 +53,34 @@ final class ProgressRow {
     void create() throws SQLException {
         if (!TargetTable.exists(progress, connection)) {
             connection.execute("CREATE TABLE " + progress + """
-                     (table_name text PRIMARY KEY, frontier text, moment int8, storage int8,
+                     (table_name text PRIMARY KEY, frontier text, moment int8, written regclass, storage int8,
                     cluster int8, sink int8, epoch int8, token int8, stamp int8 NOT NULL DEFAULT 0,
                     staged_frontier text, staged_moment int8, staged_rows int8, staged_digest int8)""");
         }
         var _ = connection.query(
                 "INSERT INTO " + progress
-                        + " (table_name) VALUES (?) ON CONFLICT (table_name) DO UPDATE SET epoch = NULL, frontier = NULL, stamp = 0 RETURNING 1",
+                        + " (table_name) VALUES (?) ON CONFLICT (table_name) DO UPDATE SET epoch = NULL, frontier = NULL, written = NULL, stamp = 0 RETURNING 1",
                 _ -> true,
                 name);
     }
 
     Optional<Contents> read() throws SQLException {
         return TargetTable.exists(progress, connection) ? select("") : Optional.empty();
+    }
+
+    /**
+     * Whether a load has filled this very table, and not an earlier one of its name. A {@code regclass} follows a table through a
+     * rewrite, and through a dump.
+     */
+    boolean isOfThisTable() throws SQLException {
+        return TargetTable.exists(progress, connection)
+                && !connection
+                        .query(
+                                "SELECT FROM " + progress + " WHERE table_name = ? AND written = to_regclass(?)",
+                                _ -> true,
+                                name,
+                                table)
+                        .isEmpty();
     }
 
     /** Reads it once nobody else's transaction can change it any more. */
@@ -100,8 +115,8 @@ final class ProgressRow {
     void publish(ViewVersion version) throws SQLException, TargetException {
         run(update(
                 stamp + 1,
-                "frontier = ?, moment = ?, staged_frontier = NULL, storage = " + STORAGE,
-                List.of(version.frontier().toString(), version.moment(), table),
+                "frontier = ?, moment = ?, staged_frontier = NULL, written = to_regclass(?), storage = " + STORAGE,
+                List.of(version.frontier().toString(), version.moment(), table, table),
                 false));
     }
 

@@ -78,10 +78,10 @@ final class StagingTable {
     }
 
     /** Makes the table equal to it, and drops it. */
-    void publish() throws SQLException, TargetException {
+    void publish(boolean tableHasRows) throws SQLException, TargetException {
         String target = table.quoted();
         String insert = "INSERT INTO " + target + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
-        if (connection.hasRows(target)) {
+        if (tableHasRows) {
             String match = list(table.key(), " AND ", StagingTable::sameKey);
             // As text, since not every type has an equality, and 1.0 must not pass for 1.00.
             String differs =

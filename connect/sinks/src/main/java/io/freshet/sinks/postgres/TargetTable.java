@@ -134,6 +134,11 @@ record TargetTable(String schema, String name, List<Column> columns, boolean isI
         return list(columns, ", ", Column::name);
     }
 
+    /** Until the transaction ends, no other table can take its name. */
+    String lock() {
+        return "LOCK TABLE ONLY " + quoted() + " IN ACCESS SHARE MODE";
+    }
+
     String indexDefinition() {
         return "CREATE UNIQUE INDEX ON " + quoted() + " (" + list(key(), ", ", Column::name) + ") NULLS NOT DISTINCT";
     }

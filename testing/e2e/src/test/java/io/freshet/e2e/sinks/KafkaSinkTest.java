@@ -230,6 +230,22 @@ class KafkaSinkTest {
     }
 
     @Test
+    void leavesAloneAnotherTopicThatTakesItsTopicsName() throws Exception {
+        createSink("reused", 2);
+        trial.sql("DROP SINK reused");
+        try (Admin admin = Admin.create(settings())) {
+            admin.deleteTopics(List.of("reused")).all().get();
+            eventually(() -> assertThat(admin.listTopics().names().get()).doesNotContain("reused"));
+        }
+        try (KafkaProducer<String, String> other =
+                new KafkaProducer<>(settings(), new StringSerializer(), new StringSerializer())) {
+            other.send(new ProducerRecord<>("reused", "theirs", "precious")).get();
+        }
+        trial.assertRefused("55000", "records that no sink wrote", sink("reused"));
+        assertThat(records("reused")).extracting(ConsumerRecord::value).containsExactly("precious");
+    }
+
+    @Test
     void logsInWithAPasswordThatItNeverShows() throws Exception {
         trial.createView("guarded", 2);
         String create = "CREATE SINK guarded FROM guarded INTO KAFKA (brokers '" + broker.loginAddress()

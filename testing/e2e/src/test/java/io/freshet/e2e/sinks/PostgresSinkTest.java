@@ -163,6 +163,19 @@ class PostgresSinkTest {
         awaitEqual("meddled");
         target("DROP TABLE meddled");
         awaitEqual("meddled");
+        target("DELETE FROM meddled WHERE k = 3", "VACUUM FULL meddled");
+        awaitEqual("meddled");
+    }
+
+    @Test
+    void leavesAloneAnotherTableThatTakesItsTablesName() throws Exception {
+        createSink("swapped", 2);
+        target("ALTER TABLE swapped RENAME TO aside; CREATE TABLE swapped AS SELECT 1 AS k, 'precious' AS v");
+        trial.sql("UPDATE orders.swapped SET v = 'later'");
+        trial.awaitReason("swapped", "rows that no sink wrote");
+        trial.assertRefused(
+                "55000", "rows that no sink wrote", "DROP SINK swapped", sink("swapped", "swapped", "swapped", "k"));
+        assertThat(target("SELECT v FROM swapped")).containsExactly("precious");
     }
 
     @Test
