@@ -144,6 +144,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [The benchmark at `2abe9e0` and before](earlier-figures.md)
 - [Runs of single features](runs-of-features.md)
+- [Runs of single parts](runs-of-parts.md)
 - [Runs under faults](runs-under-faults.md)
 - [Runs over PostgreSQL](runs-over-postgres.md)
 - [Runs at scale](runs-at-scale.md)
