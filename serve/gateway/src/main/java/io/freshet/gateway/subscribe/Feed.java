@@ -37,6 +37,9 @@ public final class Feed implements AutoCloseable {
     /** A little over the silence after which clients are told to try another gateway. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1750);
 
+    /** A quiet stream has a line each second. With the checks' own period, this is still short of that silence. */
+    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1050);
+
     private static final int STEPS_PER_TIMING = 32;
     static final long BIG_UPDATE_BYTES = 32 << 10;
 
@@ -57,9 +60,16 @@ public final class Feed implements AutoCloseable {
     private final CompletableFuture<Done> begun = new CompletableFuture<>();
 
     private final long openedAt;
+    private final boolean speaksEachSecond;
     private long noticedAt;
     private long spokeAt;
     private boolean owesSilence;
+    private long lineAt;
+    private boolean mayRepeat;
+
+    /** Whether it was opened without an update, and has had no notice since. */
+    private boolean isUntold;
+
     private @Nullable Moment reviewed;
     private int steps;
     private long allowedAtVersion = -1;
@@ -103,6 +113,7 @@ public final class Feed implements AutoCloseable {
         this.openedAt = cluster.env().nanoTime();
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
         this.spokeAt = noticedAt;
+        this.speaksEachSecond = request.progressInterval().toNanos() < OVERDUE_NANOS;
         this.subscription = cluster.mirror().subscribe(request, () -> onReady.accept(this));
         var _ = cluster.stoppedReads().watch(view, begun).exceptionally(refusal -> {
             end(Futures.toError(refusal).toException());
@@ -174,7 +185,8 @@ public final class Feed implements AutoCloseable {
         Timer timer = cluster.env().schedule(patience, ready::fire);
         return Futures.andFinally(woken, timer::cancel).thenApply(done -> {
             first = pull();
-            return done;
+ isUntold = first == null;
+ return done;
         });
     }
 
@@ -192,14 +204,18 @@ public final class Feed implements AutoCloseable {
             if (update != null && delivered == null) {
                 begun.complete(Done.DONE);
             }
-            delivered = update == null ? delivered : update.moment();
+            if (update != null) {
+                delivered = update.moment();
+                lineAt = cluster.env().nanoTime();
+                mayRepeat = speaksEachSecond;
+            }
             if (update != null && update.heapBytes() > BIG_UPDATE_BYTES) {
                 SharedClaim claim = update.encoding(SharedClaim.class, shared -> new SharedClaim(shared.heapBytes()));
                 claim.hold();
                 held = claim;
             }
             if (update != null && update.arrivedNanos() != Update.UNTIMED && ++steps % STEPS_PER_TIMING == 0) {
-                deliveries.accept(cluster.env().nanoTime() - update.arrivedNanos());
+                deliveries.accept(lineAt - update.arrivedNanos());
             }
             return update;
         } catch (SqlException e) {
@@ -270,9 +286,26 @@ public final class Feed implements AutoCloseable {
         Moment latest = Optional.ofNullable(subscription.latest()).orElse(delivered);
         Optional<Lag> lag = latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
         if (lag.isPresent()) {
+            owesSilence |= isUntold && delivered == null;
+ isUntold = false;
             noticedAt = now;
             spokeAt = now;
             onLag.accept(lag.get());
+        } else if (mayRepeat && now - lineAt > OVERDUE_NANOS) {
+            repeatFrontier(now);
+        }
+    }
+
+    /**
+     * While a store's leader or a view's owner is being replaced, the stream misses a line. Its clients would all take that for this
+     * gateway's death, and leave just when the others are busiest. So if the controller is heard, it gives the line itself, once.
+     */
+    private void repeatFrontier(long now) {
+        if (delivered != null && first == null && cluster.controller().isConnected()) {
+            mayRepeat = false;
+            spokeAt = now;
+            first = new Update(delivered, List.of());
+            wakeReader();
         }
     }
 
@@ -284,8 +317,7 @@ public final class Feed implements AutoCloseable {
         }
         long waited = TimeUnit.NANOSECONDS.toMillis(now - openedAt);
         Moment had = resumedFrom;
-        return waited > Cluster.STALLED_MILLIS
-                ? Lag.of(
+        return waited > Cluster.STALLED_MILLIS || (isUntold && !cluster.controller().isConnected()) ? Lag.of(
                         cluster,
                         user,
                         view,
@@ -296,7 +328,8 @@ public final class Feed implements AutoCloseable {
 
     /**
      * A gateway that loses the controller may be the one that is cut off, and notices would keep its clients from
-     * leaving. So it falls silent once. Those who stay, or who come later, get notices as usual.
+     * leaving. So it falls silent once. One who comes later and can't be served is told why early, and then gets the same
+     * silence. Those who stay get notices as usual.
      */
     private boolean keepsSilent(long now) {
         if (!Objects.equals(delivered, reviewed)) {

@@ -1,5 +1,6 @@
 package io.freshet.e2e.client;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
@@ -157,6 +158,21 @@ class TroubleTest {
         } finally {
             cluster.freshet("fault", "heal").succeeded();
             workers.forEach(cluster::resume);
+        }
+    }
+
+    @Test
+    void aSubscriberThatComesToACutOffGatewayIsToldAndThenGetsTheSameSilence() {
+        cluster.freshet("fault", "isolate", "gateway-1").succeeded();
+        try (Stream<String> lines = Site.of(cluster.gateway(1)).lines("/views/shares/changes")) {
+            // The gateway's own figures show the silence, however late they are read.
+            List<Long> waited = lines.flatMap(line -> Pattern.compile("lag_ms\":(\\d+)").matcher(line).results())
+                    .map(lag -> Long.parseLong(lag.group(1)))
+                    .limit(2)
+                    .toList();
+            assertThat(waited.getLast() - waited.getFirst()).isGreaterThan(1500);
+        } finally {
+            cluster.freshet("fault", "heal").succeeded();
         }
     }
 
