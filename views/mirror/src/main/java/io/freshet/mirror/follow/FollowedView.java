@@ -50,6 +50,7 @@ public final class FollowedView {
     private volatile @Nullable Moment moment;
     private boolean live;
     private long usedNanos;
+ private int reviewsBehind;
 
     private record Waiting(Request request, long confirmation) {}
 
@@ -207,7 +208,13 @@ public final class FollowedView {
                 .ifPresent(view -> contents.declare(view, catalog().indexesOf(view)));
     }
 
+    /** Counts one more review, and gives how many in a row have found it catching up since it was last live. */
+    int countReviewsBehind() {
+        return live || closed || moment == null ? 0 : ++reviewsBehind;
+    }
+
     void setLive(boolean isLive) {
+        reviewsBehind = isLive ? 0 : reviewsBehind;
         live = isLive;
         answerWaiting();
     }

@@ -37,6 +37,9 @@ public final class ShardFeed {
     private static final Duration UNFOLLOW_UNOWNED_AFTER = Duration.ofSeconds(20);
     private static final int MAX_DROPS_REMEMBERED = 100_000;
 
+    /** Five seconds: more than a big step takes, and less than others wait before they bring their calls back to a gateway that was cut off. */
+    private static final int MOST_REVIEWS_BEHIND = 25;
+
     private final Env env;
     private final Pins pins;
     private final MirrorMemory memory;
@@ -158,6 +161,11 @@ public final class ShardFeed {
 
     boolean isResponsive() {
         return link.isResponsive();
+    }
+
+    /** Counts a review, and says whether its subscribers would do better at another gateway: the leader is silent, or a view is far behind. */
+    boolean isPoorAtReview() {
+        return views().mapToInt(FollowedView::countReviewsBehind).max().orElse(0) > MOST_REVIEWS_BEHIND || !isResponsive();
     }
 
     boolean isConfirmed(long confirmation) {

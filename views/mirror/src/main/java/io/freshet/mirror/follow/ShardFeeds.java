@@ -51,8 +51,8 @@ public final class ShardFeeds {
         return pins;
     }
 
-    /** Any thread may ask. */
-    public List<Integer> silentShards() {
+    /** Those that it doesn't hear, or is far behind. Any thread may ask. */
+ public List<Integer> silentShards() {
         return silentShards;
     }
 
@@ -64,7 +64,7 @@ public final class ShardFeeds {
         env.every(
                 REVIEW,
                 () -> silentShards = feeds.entrySet().stream()
-                        .filter(feed -> !feed.getValue().isResponsive())
+                        .filter(feed -> feed.getValue().isPoorAtReview())
                         .map(Map.Entry::getKey)
                         .toList());
         env.every(SWEEP, this::sweep);

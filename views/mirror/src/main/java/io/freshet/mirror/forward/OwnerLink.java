@@ -22,7 +22,7 @@ final class OwnerLink implements Link.Listener<Forwarding.Reply> {
     /** From best to worst. */
     enum Fitness {
         GOOD,
-        /** It is warming up, or doesn't hear the shard. */
+        /** It is warming up, or doesn't hear the shard, or is far behind it. */
         POOR,
         GONE
     }

@@ -45,6 +45,9 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     private final LiveFollowers live = new LiveFollowers();
     /** Those that may have bulk to send, in turn. */
     private final SequencedSet<Follower> busy = new LinkedHashSet<>();
+    /** Those that wait for {@link ReplayTurns} instead. */
+    private final SequencedSet<Follower> farBehind = new LinkedHashSet<>();
+
     /** Those whose view has no version to give them yet. */
     private final SequencedSet<Follower> stalled = new LinkedHashSet<>();
 
@@ -191,37 +194,60 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         }
     }
 
-    private void pump() {
-        while (credit > 0 && !busy.isEmpty() && link.isWritable()) {
-            List<Feed.Item> items;
-            try {
-                items = nextBulk();
-            } catch (HistoryFile.GoneException _) {
-                // The mirror has stood still for long. It connects again, and is then offered only what is kept.
-                close();
-                return;
-            }
-            if (!items.isEmpty()) {
-                credit--;
-                link.send(new Feed.Bulk(items));
-            }
+    /** Sends one bulk to the views that are far behind. */
+    void replaySome() {
+        if (maySend(farBehind)) {
+            sendBulk(farBehind);
+            pump();
         }
     }
 
-    private List<Feed.Item> nextBulk() {
-        List<Feed.Item> items = new ArrayList<>();
-        long bytes = 0;
-        while (bytes < Batches.PIECE_BYTES && !busy.isEmpty()) {
-            Feed.Item item = nextItem(busy.getFirst());
-            if (item == null) {
-                busy.removeFirst();
-            } else {
-                items.add(item);
-                bytes += ITEM_BYTES + rowsOf(item).byteSize();
+    private void pump() {
+        while (maySend(busy)) {
+            sendBulk(busy);
+            if (!busy.isEmpty()) {
+                busy.addLast(busy.getFirst());
             }
         }
-        if (!busy.isEmpty()) {
-            busy.addLast(busy.getFirst());
+        if (maySend(farBehind)) {
+            leadership.replayTurns().request(this);
+        }
+    }
+
+    private boolean maySend(SequencedSet<Follower> queue) {
+        return credit > 0 && !queue.isEmpty() && link.isOpen() && link.isWritable();
+    }
+
+    private void sendBulk(SequencedSet<Follower> queue) {
+        List<Feed.Item> items;
+        try {
+            items = nextBulk(queue);
+        } catch (HistoryFile.GoneException _) {
+            // The mirror has stood still for long. It connects again, and is then offered only what is kept.
+            close();
+            return;
+        }
+        if (!items.isEmpty()) {
+            credit--;
+            link.send(new Feed.Bulk(items));
+        }
+    }
+
+    private List<Feed.Item> nextBulk(SequencedSet<Follower> queue) {
+        List<Feed.Item> items = new ArrayList<>();
+        long bytes = 0;
+        while (bytes < Batches.PIECE_BYTES && !queue.isEmpty()) {
+            Follower follower = queue.getFirst();
+            Feed.Item item = nextItem(follower);
+            if (item == null) {
+                queue.remove(follower);
+                continue;
+            }
+            items.add(item);
+            bytes += ITEM_BYTES + rowsOf(item).byteSize();
+            if (follower.isFarBehind() ? busy.remove(follower) : farBehind.remove(follower)) {
+                (follower.isFarBehind() ? farBehind : busy).add(follower);
+            }
         }
         return items;
     }
@@ -264,9 +290,8 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             byView.remove(follower.viewId());
             live.remove(follower);
             busy.remove(follower);
-            stalled.remove(follower);
-        }
-    }
+ farBehind.remove(follower);
+ stalled.remove(follower); } }
 
     private static RowBatch rowsOf(Feed.Item item) {
         if (item instanceof Feed.Piece piece) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final Pieces<Feed.Item> NOTHING = () -> null;
 
+    /** A few seconds' steps. Only a mirror that has been away misses more. */
+    private static final int LONG_REPLAY = 100;
+
     private final int handle;
     private final long viewId;
     private final Shard shard;
@@ -30,6 +33,7 @@ final class Follower {
     private Feed.@Nullable Part sentAhead;
 
     private boolean summing;
+ private boolean isFarBehind;
     private boolean toldOfClosing;
 
     Follower(Feed.Follow follow, Shard shard) {
@@ -85,7 +89,12 @@ final class Follower {
         return summing;
     }
 
-    void onSummed() {
+    /** Whether it is being sent a long stretch of history. */
+ boolean isFarBehind() {
+ return isFarBehind;
+}
+
+void onSummed() {
         summing = false;
     }
 
@@ -103,7 +112,8 @@ final class Follower {
             return item;
         }
         transfer = NOTHING;
-        StoredView view = shard.directory().find(viewId);
+ isFarBehind = false;
+ StoredView view = shard.directory().find(viewId);
         Moment target = view == null ? null : shard.published(view);
         if (view == null || target == null || target.seq() <= version) {
             return null;
@@ -113,6 +123,7 @@ final class Follower {
                 start == 0 ? null : view.lineage().backTo(at -> at.seq() == start, at -> at.seq() < start);
         transfer = missed == null ? snapshot(view, target) : whileKept(view, replay(missed));
         version = target.seq();
+ isFarBehind = missed != null && missed.size() > LONG_REPLAY;
         return transfer.next();
     }
 

@@ -44,6 +44,7 @@ public final class Leadership implements ShardListener {
     private final Shard shard;
     private final Audit audit;
     private final Room room;
+ private final ReplayTurns replayTurns;
     private final LeaseExpiry expiry;
     private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
@@ -67,6 +68,7 @@ public final class Leadership implements ShardListener {
         this.group = group;
         this.shard = shard;
         this.audit = new Audit(env.metrics());
+ this.replayTurns = new ReplayTurns(env);
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.stoppedViews = new StoppedViews(group, shard, this::propose);
@@ -87,7 +89,11 @@ public final class Leadership implements ShardListener {
         }
     }
 
-    /** The term is over. The group closes the sessions. */
+    ReplayTurns replayTurns() {
+ return replayTurns;
+}
+
+/** The term is over. The group closes the sessions. */
     public void end() {
         ticker.cancel();
         reporter.cancel();
