@@ -37,6 +37,9 @@ public final class Storage {
     /** Losing less than this, in memory, is not worth a checkpoint. */
     private static final long LEAST_SHRINKAGE_BYTES = 64 << 20;
 
+    /** Once twice the limit is on disk, a lookup would seldom find its row in memory anyway. Then only this much is kept, to gather writes. */
+    private static final long WRITE_BUFFER_BYTES = 128 << 20;
+
     private final Env env;
     private final LongSupplier limit;
     private final List<MapOwner> owners = new ArrayList<>();
@@ -147,7 +150,8 @@ public final class Storage {
     private void measure() {
         Census census = new Census();
         owners.forEach(owner -> owner.forEachMap(census));
-        limitBytes = limit.getAsLong();
+        long allowed = limit.getAsLong();
+        limitBytes = Math.clamp(allowed - census.spilledBytes / 2, Math.min(allowed, WRITE_BUFFER_BYTES), allowed);
         heapBytes = census.heapBytes;
         unmeasuredBytes = 0;
         if (!census.onDisk.containsAll(onDisk)) {
