@@ -1,5 +1,11 @@
 package io.freshet.bench;
 
+import java.util.stream.Stream;
+import java.util.stream.Gatherers;
+import io.freshet.bench.drive.Setup;
+import io.freshet.bench.drive.BorrowedRows;
+import io.freshet.bench.data.Workload;
+import io.freshet.bench.data.HeavyViews;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.OtherCopies;
 import io.freshet.bench.drive.Parallel;
@@ -40,6 +46,8 @@ public final class Bench {
      * @param readThrough the gateways that take the subscribers and reads, or none for all the others
      * @param relays those that hold the clients' sockets, or none if this process does
      * @param losing the hosts that somebody else will take away during the run
+     * @param losingFor how long the load goes on after the measured time, for that
+     * @param heavyViews how many {@link HeavyViews} to add once the load has begun
      */
     public record Options(
             Scenario scenario,
@@ -51,10 +59,10 @@ public final class Bench {
             List<String> writeThrough,
             List<String> readThrough,
             List<InetSocketAddress> relays,
-            List<String> losing,
+            List<String> losing, Duration losingFor, int heavyViews,
             Sinks.Plan sinks) {}
 
-    private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
+    static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
     private static final Duration AFTER_MEETING = Duration.ofSeconds(5);
 
@@ -81,28 +89,13 @@ public final class Bench {
     /** Runs on an empty cluster. {@code beforeRecomputing} may stop it, to leave the oracle the machine's memory. */
     public Report run(Path scratch, Runnable beforeRecomputing) throws IOException, SQLException {
         History history = new History(scratch);
-        Lumen lumen = Lumen.prepare(gateways, options.relays(), options.load(), history, false, out);
+        Lumen lumen;
         Timeline timeline;
         Primaries primaries = gateways.primaries();
-        try (lumen;
-                primaries;
-                Sinks sinks = new Sinks(options.sinks(), lumen.run())) {
-            if (primaries != null) {
-                primaries.startMarking(lumen.run());
-            }
-            lagReplicas();
-            sinks.start(gateways);
-            OtherCopies others = others(lumen);
-            others.recordBorrowed(history);
-            lumen.start(random, options.length(), out);
-            timeline = new Timeline(lumen.run(), cluster, out);
-            try (timeline) {
-                measure(lumen, timeline);
-                others.recordBorrowed(history);
-                sinks.finish(lumen.run().meters().heads(), CATCH_UP_LIMIT);
-                finish(lumen);
-                others.recordBorrowed(history);
-            }
+        try (BorrowedRows borrowed = new BorrowedRows(gateways, options.load().copy(), history)) {
+            lumen = Lumen.prepare(gateways, options.relays(), options.load(), history, false, out);
+            timeline = drive(lumen, primaries);
+            borrowed.catchUp();
         }
         beforeRecomputing.run();
         if (primaries != null) {
@@ -110,6 +103,47 @@ public final class Bench {
         }
         verify(history, lumen.run().findings());
         return new Report(options, lumen, timeline, primaries);
+    }
+
+    private Timeline drive(Lumen lumen, @Nullable Primaries primaries) throws IOException, SQLException {
+        try (lumen; primaries;
+                Sinks sinks = new Sinks(options.sinks(), lumen.run())) {
+            if (primaries != null) {
+                primaries.startMarking(lumen.run());
+            }
+            lagReplicas();
+            sinks.start(gateways);
+            lumen.start(random, options.length(), out);
+            try (Timeline timeline = new Timeline(lumen.run(), cluster, out)) {
+                addHeavyViews(lumen);
+                measure(lumen, timeline);
+                sinks.finish(lumen.run().meters().heads(), CATCH_UP_LIMIT);
+                finish(lumen);
+                return timeline;
+            }
+        }
+    }
+
+    private List<Workload.View> heavyViews() {
+        return HeavyViews.of(options.load().copy(), options.heavyViews());
+    }
+
+    /** They come a few at a time, as users would add them, so that the cluster has to find room for each under load. */
+    private void addHeavyViews(Lumen lumen) throws SQLException {
+        List<Workload.View> views = heavyViews();
+        if (views.isEmpty()) {
+            return;
+        }
+        Run run = lumen.run();
+        Setup setup = new Setup(gateways, run.supervisor(), run.copy());
+        for (List<Workload.View> some : views.stream().gather(Gatherers.windowFixed(HeavyViews.SHAPES)).toList()) {
+            Progress filling = new Progress(out, "Adding %,d heavy views", some.size());
+            setup.fillViews(some, run.meters().heads(), filling);
+            filling.finish();
+        }
+        Progress subscribing = new Progress(out, "Subscribing to %,d heavy views", views.size());
+        lumen.dispatchers().subscribeAlso(views.stream().map(Workload.View::name).toList(), random, subscribing);
+        subscribing.finish();
     }
 
     private OtherCopies others(Lumen lumen) {
@@ -151,6 +185,9 @@ public final class Bench {
                 .sleep(options.length()
                         .minusNanos(Clock.now() - run.meters().window().start()));
         timeline.closeWindow();
+        if (options.losingFor().isPositive()) {
+            timeline.watchLosses(options.losingFor());
+        }
     }
 
     /** Cold JVMs may fall behind at first. The warm-up goes on, within a limit, until that backlog has drained. */
@@ -175,10 +212,7 @@ public final class Bench {
                         () -> "some views are still behind " + heads + ", such as "
                                 + meters.viewsBehind(heads).stream().limit(3).toList());
         lumen.dispatchers().sampleSubscribers(random, Duration.ZERO);
-        Progress reading =
-                new Progress(out, "Reading %,d views whole", lumen.preparation().views());
-        lumen.dispatchers().sampleWholeViews(reading);
-        reading.finish();
+        lumen.dispatchers().sampleWholeViews(options.checkEvery(), out);
         lumen.writers().finish();
         lumen.writers().takeStrays().forEach(stray -> run.findings().wrong(stray.toString()));
         for (String source : heads.sources()) {
@@ -193,8 +227,9 @@ public final class Bench {
         findings.thin(options.checkEvery());
         List<Sample> samples = findings.samples();
         Progress progress = new Progress(out, "Recomputing %,d answers with DuckDB", samples.size());
-        try (Oracle oracle =
-                new Oracle(options.load().workload(), options.load().copy(), history)) {
+        Load load = options.load();
+        List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream()).toList();
+        try (Oracle oracle = new Oracle(load.workload(), load.copy(), views, history)) {
             Parallel.map(samples, Parallel.clientThreads(), (_, sample) -> {
                         Optional<String> difference = oracle.judge(sample);
                         progress.advance(1);

@@ -33,6 +33,10 @@ public final class Report {
         Meters meters = lumen.run().meters();
         addSetup(options, lumen.preparation(), meters.window().seconds());
         values.put("postgres", primaries == null ? null : primaries.withHold() ? "with the hold" : "read twice");
+        if (options.heavyViews() > 0) {
+            values.put("heavy_views", options.heavyViews());
+            values.put("subscribers", lumen.dispatchers().count());
+        }
         addChecks(lumen.run().findings());
         figure("load_s", lumen.preparation().loadSeconds());
         figure("fill_s", lumen.preparation().fillSeconds());
@@ -40,6 +44,9 @@ public final class Report {
         addFreshness(
                 meters.freshness(),
                 lumen.preparation().subscribers() > lumen.preparation().views());
+        if (options.losingFor().isPositive()) {
+            figure("losing_freshness_max_ms", timeline.worstWhileLosingMs());
+        }
         if (!timeline.events().isEmpty()) {
             figure("recovery_s", timeline.recoverySeconds());
         }
@@ -83,7 +90,7 @@ public final class Report {
     private static @Nullable Object combine(String name, @Nullable Object own, @Nullable Object other) {
         if (own instanceof Number first && other instanceof Number second && !name.equals("seed")) {
             boolean adds =
-                    name.matches("rate|rows|subscribers|wrong|phantoms|.*_(checked|per_s|retries|outcomes|reconnects)");
+                    name.matches("rate|rows|heavy_views|subscribers|wrong|phantoms|.*_(checked|per_s|retries|outcomes|reconnects)");
             if (adds) {
                 return first.longValue() + second.longValue();
             }

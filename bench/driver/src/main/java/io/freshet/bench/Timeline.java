@@ -1,5 +1,8 @@
 package io.freshet.bench;
 
+import io.freshet.core.Frontier;
+import java.time.Duration;
+import io.freshet.bench.measure.WorstWaits;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Clock;
@@ -39,6 +42,8 @@ final class Timeline implements AutoCloseable, Stage.Notes {
     private double warmUpSeconds;
     private volatile double lastEventSecond;
     private volatile boolean hasBacklog;
+    private volatile boolean isLosing;
+    private double worstWhileLosingMs;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the supervisor.
     Timeline(Run run, Cluster cluster, PrintWriter out) {
@@ -65,6 +70,20 @@ final class Timeline implements AutoCloseable, Stage.Notes {
         run.meters().window().close();
         cost.sample(cluster.uses());
         insides = cluster.takeInsides();
+    }
+
+    /** Lets the load go on for so long after the window, while somebody takes machines away. */
+    void watchLosses(Duration length) {
+        isLosing = true;
+        run.supervisor().sleep(length);
+        // A wait that is still going on counts too.
+        Frontier heads = run.meters().heads();
+        run.supervisor().await(() -> run.meters().viewsBehind(heads).isEmpty(), Bench.CATCH_UP_LIMIT, () -> "some views are still behind " + heads);
+        run.supervisor().sleep(Duration.ofSeconds(2));
+        isLosing = false;
+    }
+
+    double worstWhileLosingMs() { return worstWhileLosingMs;
     }
 
     @Override
@@ -123,6 +142,11 @@ final class Timeline implements AutoCloseable, Stage.Notes {
             seconds.add(second);
             out.printf("%5d s %s%n", second.second(), tick.line());
             cost.sample(cluster.uses());
+        } else if (isLosing) {
+            WorstWaits.Millis waits = run.meters().worstWaits().take();
+            worstWhileLosingMs = Math.max(worstWhileLosingMs, waits.stayed());
+            out.printf("losing %4.0f s  stayed %5.0f  resumed %5.0f ms | %s%n",
+                    Clock.secondsSince(run.meters().window().start()), waits.stayed(), waits.resumed(), tick.line());
         } else if (seconds.isEmpty()) {
             out.println("warm-up " + tick.line());
         }

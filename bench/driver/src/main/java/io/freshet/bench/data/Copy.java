@@ -76,7 +76,7 @@ public record Copy(int number, int count) {
                 && !Workload.isAlwaysEmpty(view.name());
     }
 
-    private String suffix() {
+    String suffix() {
         return number == 1 ? "" : "_copy" + number;
     }
 }

@@ -1,5 +1,7 @@
 package io.freshet.bench.drive;
 
+import java.util.stream.IntStream;
+import java.io.PrintWriter;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.verify.History;
@@ -51,15 +53,26 @@ public final class Dispatchers implements AutoCloseable {
         this.gateways = gateways;
         this.workload = workload;
         this.views =
-                run.copy().views(workload).stream().map(Workload.View::name).toList();
+                new ArrayList<>(run.copy().views(workload).stream().map(Workload.View::name).toList());
         this.count = count;
         this.subscriberLoops = new Loops("subscriber", Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP));
     }
 
     /** Returns when every subscriber has its first frontier. */
     public void subscribe(SplittableRandom random, Progress progress) {
+        subscribe(drawDesks(views, count, random), random, progress);
+    }
+
+    /** Gives some more views as many subscribers each as the workload's own have. */
+    public void subscribeAlso(List<String> more, SplittableRandom random, Progress progress) {
+        int each = desks.size() / views.size();
+        views.addAll(more);
+        subscribe(drawDesks(more, each * more.size(), random), random, progress);
+    }
+
+    private void subscribe(List<List<Desk>> byView, SplittableRandom random, Progress progress) {
         List<EventLoop> loops = subscriberLoops.all();
-        for (List<Desk> ofView : drawDesks(random)) {
+        for (List<Desk> ofView : byView) {
             awaitStarted(desks.size() - MAX_STARTING, progress);
             EventLoop loop = loops.get(random.nextInt(loops.size()));
             Audience audience = new Audience(
@@ -72,13 +85,13 @@ public final class Dispatchers implements AutoCloseable {
             desks.addAll(ofView);
             audience.connect();
         }
-        awaitStarted(count, progress);
+        awaitStarted(desks.size(), progress);
     }
 
     /** Starts the SELECTs. Some of those in a window of this length are kept for the oracle. */
     public void startReading(SplittableRandom random, Duration window) {
         EventLoop loop = readerLoop.all().getFirst();
-        Readers readers = new Readers(run, gateways, loop, desks, random.split(), window.toNanos() / SAMPLED_READS);
+        Readers readers = new Readers(run, gateways, loop, List.copyOf(desks), random.split(), window.toNanos() / SAMPLED_READS);
         new Pacer(loop, random.split(), readers, run.supervisor()).start();
     }
 
@@ -90,10 +103,15 @@ public final class Dispatchers implements AutoCloseable {
         }
     }
 
-    /** Reads every view whole, and keeps the rows for the oracle. */
-    public void sampleWholeViews(Progress progress) {
+    /** Reads one view in so many whole, and each that must be empty, and keeps the rows for the oracle. */
+    public void sampleWholeViews(int every, PrintWriter out) {
+        List<String> chosen = IntStream.range(0, views.size())
+                .filter(index -> index % every == 0 || Workload.isAlwaysEmpty(views.get(index)))
+                .mapToObj(views::get)
+                .toList();
+        Progress progress = new Progress(out, "Reading %,d views whole", chosen.size());
         History history = Check.notNull(run.history(), "the history");
-        Parallel.map(views, Parallel.clientThreads(), (turn, view) -> {
+        Parallel.map(chosen, Parallel.clientThreads(), (turn, view) -> {
                     Path file = history.viewFile(view);
                     try (Connection connection = gateways.connect(turn);
                             OutputStream lines = new BufferedOutputStream(Files.newOutputStream(file))) {
@@ -109,6 +127,7 @@ public final class Dispatchers implements AutoCloseable {
                     }
                 })
                 .forEach(run.findings()::sample);
+ progress.finish();
     }
 
     /** Drops every subscriber's connection, and returns when each has resumed and holds every commit made till now. */
@@ -138,7 +157,11 @@ public final class Dispatchers implements AutoCloseable {
         meters.setOutage(false);
     }
 
-    /** How often a subscriber had to connect again. */
+    public int count() {
+ return desks.size();
+}
+
+/** How often a subscriber had to connect again. */
     public int reconnects() {
         return audiences.stream().mapToInt(Audience::reconnectCount).sum();
     }
@@ -149,7 +172,7 @@ public final class Dispatchers implements AutoCloseable {
         subscriberLoops.close();
     }
 
-    private List<List<Desk>> drawDesks(SplittableRandom random) {
+    private List<List<Desk>> drawDesks(List<String> views, int count, SplittableRandom random) {
         List<SplittableRandom> randoms =
                 Stream.generate(random::split).limit(views.size()).toList();
         return Parallel.map(views, Parallel.clientThreads(), (index, view) -> {

@@ -35,6 +35,7 @@ public final class Meters {
     private final List<ViewFreshness> views = new CopyOnWriteArrayList<>();
     private final Recorder recentFreshness = new Recorder(Percentiles.DIGITS);
     private final AtomicLong worstResumed = new AtomicLong();
+    private final WorstWaits worstWaits = new WorstWaits();
     private final Map<Bursts.Span, Bursts> longSpans = new ConcurrentHashMap<>();
     private final Queue<Runnable> unrecorded = new ConcurrentLinkedQueue<>();
     private final int stride;
@@ -113,7 +114,14 @@ public final class Meters {
 
     /** Times a subscriber that is back from a failed gateway. These are reported apart. */
     public void resumed(Frontier previous, Frontier frontier, long now) {
-        worstResumed.accumulateAndGet(longestWait(previous, frontier, now), Math::max);
+        long wait = longestWait(previous, frontier, now);
+        worstResumed.accumulateAndGet(wait, Math::max);
+        worstWaits.resumed(wait);
+    }
+
+    /** Once the window has closed, only the longest waits are kept. */
+    public WorstWaits worstWaits() {
+        return worstWaits;
     }
 
     /** With no new commit a view can't fall behind, so during an outage every view counts as stalled. */
@@ -187,6 +195,9 @@ public final class Meters {
      * {@code step}, which stands for that many, and of the first, so that the worst is never missed.
      */
     void time(Frontier from, Frontier to, long now, int step, Histogram histogram) {
+        if (window.hasClosed()) {
+            worstWaits.stayed(longestWait(from, to, now));
+        }
         for (int i = 0; i < to.positions().length; i++) {
             Acks times = acks.get(to.sources().get(i));
             if (times == null) {

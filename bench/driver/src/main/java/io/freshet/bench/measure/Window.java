@@ -17,7 +17,11 @@ public final class Window {
         return time >= start && time < end;
     }
 
-    public long start() {
+    boolean hasClosed() {
+ return end != Long.MAX_VALUE;
+}
+
+public long start() {
         return start;
     }
 

@@ -17,10 +17,10 @@ public final class Findings {
         samples.add(sample);
     }
 
-    /** Keeps one sample in this many. */
+    /** Keeps one sample in this many. Whole views were chosen so before they were read. */
     public synchronized void thin(int every) {
         List<Sample> kept = IntStream.range(0, samples.size())
-                .filter(i -> i % every == 0)
+                .filter(i -> i % every == 0 || samples.get(i).origin() == Sample.Origin.WHOLE_VIEW)
                 .mapToObj(samples::get)
                 .toList();
         samples.clear();

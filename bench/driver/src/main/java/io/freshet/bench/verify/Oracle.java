@@ -43,10 +43,10 @@ public final class Oracle implements AutoCloseable {
     private final ReadWriteLock memory = new ReentrantReadWriteLock(true);
 
     public Oracle(Workload workload, History history) throws SQLException {
-        this(workload, Copy.ALONE, history);
+        this(workload, Copy.ALONE, workload.views(), history);
     }
 
-    public Oracle(Workload workload, Copy copy, History history) throws SQLException {
+    public Oracle(Workload workload, Copy copy, List<Workload.View> views, History history) throws SQLException {
         history.flush();
         file = history.directory().resolve("oracle-" + UUID.randomUUID() + ".db");
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:" + file);
@@ -64,7 +64,7 @@ public final class Oracle implements AutoCloseable {
                 createTables(sql, workload, copy.next());
                 loadVersions(sql, Copy.BORROWED, copy.next(), null, history.borrowedFile());
             }
-            for (Workload.View view : copy.views(workload)) {
+            for (Workload.View view : views) {
                 sql.execute("CREATE VIEW " + view.name() + " AS " + view.query());
             }
         }

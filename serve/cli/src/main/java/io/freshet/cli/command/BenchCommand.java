@@ -136,6 +136,12 @@ final class BenchCommand extends LumenCommand {
                     "You will cut off these machines during the run. Their gateways' subscribers are timed apart.")
     private List<String> losing = List.of();
 
+    @Option(names = "--losing-for", paramLabel = "N", description = "Go on for N seconds after the measured time, and report their worst freshness apart.")
+    private int losingFor;
+
+    @Option(names = "--heavy-views", paramLabel = "N", description = "Add N views to each copy of Lumen that each need much of a worker.")
+    private int heavyViews;
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
@@ -182,6 +188,8 @@ final class BenchCommand extends LumenCommand {
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");
         require(warmUp >= 0, "--warm-up can't be negative");
+        require(losingFor >= 0 && heavyViews >= 0, "--losing-for and --heavy-views can't be negative");
+        require(heavyViews == 0 || workload == Workload.LUMEN, "--heavy-views needs the lumen workload");
         require(!lag.isNegative(), "--replay-lag can't be negative");
         Sinks.Plan sinkPlan =
                 sinks.open(workload == Workload.LUMEN && scenario == Scenario.STEADY && copies == 1 && on == null);
@@ -198,8 +206,7 @@ final class BenchCommand extends LumenCommand {
                         writeThrough,
                         readThrough,
                         relays.stream().map(BenchCommand::relayAddress).toList(),
-                        losing,
-                        sinkPlan))
+                        losing, Duration.ofSeconds(losingFor), heavyViews, sinkPlan))
                 .toList();
     }
 

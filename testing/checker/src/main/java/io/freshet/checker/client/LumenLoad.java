@@ -84,10 +84,7 @@ public final class LumenLoad implements AutoCloseable {
                 lumen.dispatchers().sampleSubscribers(random, Duration.ZERO);
                 Pause.seconds(1);
                 lumen.dispatchers()
-                        .sampleWholeViews(new Progress(
-                                out,
-                                "Reading %,d views whole",
-                                lumen.preparation().views()));
+                        .sampleWholeViews(1, out);
             }
             lumen.writers().finish();
         } catch (BenchException e) {
