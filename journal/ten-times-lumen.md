@@ -16,6 +16,18 @@ The first try at ten copies ended with a controller that kept changing leaders. 
 
 Three copies showed that relays of two cores held the driver back, and that workers need machines with room to spare when a zone goes. So question 2 is tried again, with both.
 
+Before ten copies run a third time, three small clusters share one start. None of them fits beside the others on 32 cores, and the first needs packets that vanish:
+
+7. Two copies lose a zone. Do the lost gateways' clients now settle within 5 s, and what does a gateway spend on taking them in?
+8. One copy has 100 workers of one core and 32 heavy views. Does placement find room for them, and what does each cost on these processors?
+9. One copy has 100 million rows. Which nodes hold the memory?
+
+The zone's return then cost more than its loss. So, again in one start:
+
+10. Do two copies stay within 2 s when the zone returns, now that replays take turns?
+11. What does one copy cost on this build, with as many clients to a gateway as ten will have?
+12. Does one copy at full load stay within 2 s while a machine is silent for good, and its nodes are placed elsewhere?
+
 ## The runs
 
 One of each, in order, in 564 core-hours. [Another entry](runs-at-scale.md) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**

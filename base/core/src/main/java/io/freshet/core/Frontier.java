@@ -1,5 +1,6 @@
 package io.freshet.core;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -92,8 +93,9 @@ public record Frontier(List<String> sources, long[] positions) {
 
     /** Whether this is at or after {@code other} on every source that the two share. */
     public boolean covers(Frontier other) {
+        boolean isAlike = sources.equals(other.sources);
         for (int i = 0; i < positions.length; i++) {
-            int theirs = other.sources.indexOf(sources.get(i));
+            int theirs = isAlike ? i : other.sources.indexOf(sources.get(i));
             if (theirs >= 0 && other.positions[theirs] > positions[i]) {
                 return false;
             }
@@ -106,9 +108,15 @@ public record Frontier(List<String> sources, long[] positions) {
         if (kept.containsAll(sources)) {
             return this;
         }
-        SortedMap<String, Long> entries = toMap();
-        entries.keySet().retainAll(kept);
-        return of(entries);
+        List<String> names = new ArrayList<>(sources.size());
+        long[] places = new long[positions.length];
+        for (int i = 0; i < positions.length; i++) {
+            if (kept.contains(sources.get(i))) {
+                places[names.size()] = positions[i];
+                names.add(sources.get(i));
+            }
+        }
+        return new Frontier(names, Arrays.copyOf(places, names.size()));
     }
 
     /** The entries of the sources that take commits. */
@@ -122,6 +130,14 @@ public record Frontier(List<String> sources, long[] positions) {
 
     /** The later position of each source that either frontier has. */
     public Frontier join(Frontier other) {
+        if (hasAll(other.sources)) {
+            long[] later = positions.clone();
+            for (int i = 0; i < other.positions.length; i++) {
+                int own = sources.indexOf(other.sources.get(i));
+                later[own] = Math.max(later[own], other.positions[i]);
+            }
+            return new Frontier(sources, later);
+        }
 
         SortedMap<String, Long> entries = toMap();
         other.toMap().forEach((source, position) -> entries.merge(source, position, Math::max));

@@ -1,17 +1,15 @@
 package io.freshet.bench;
 
-import java.util.stream.Stream;
-import java.util.stream.Gatherers;
-import io.freshet.bench.drive.Setup;
-import io.freshet.bench.drive.BorrowedRows;
-import io.freshet.bench.data.Workload;
 import io.freshet.bench.data.HeavyViews;
+import io.freshet.bench.data.Workload;
+import io.freshet.bench.drive.BorrowedRows;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.OtherCopies;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Primaries;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.drive.Run;
+import io.freshet.bench.drive.Setup;
 import io.freshet.bench.drive.Sinks;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Meters;
@@ -32,6 +30,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the benchmark: load, warm up, measure through a scenario, and check every answer that was sampled. */
@@ -59,7 +59,9 @@ public final class Bench {
             List<String> writeThrough,
             List<String> readThrough,
             List<InetSocketAddress> relays,
-            List<String> losing, Duration losingFor, int heavyViews,
+            List<String> losing,
+            Duration losingFor,
+            int heavyViews,
             Sinks.Plan sinks) {}
 
     static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
@@ -106,7 +108,8 @@ public final class Bench {
     }
 
     private Timeline drive(Lumen lumen, @Nullable Primaries primaries) throws IOException, SQLException {
-        try (lumen; primaries;
+        try (lumen;
+                primaries;
                 Sinks sinks = new Sinks(options.sinks(), lumen.run())) {
             if (primaries != null) {
                 primaries.startMarking(lumen.run());
@@ -136,13 +139,15 @@ public final class Bench {
         }
         Run run = lumen.run();
         Setup setup = new Setup(gateways, run.supervisor(), run.copy());
-        for (List<Workload.View> some : views.stream().gather(Gatherers.windowFixed(HeavyViews.SHAPES)).toList()) {
+        for (List<Workload.View> some :
+                views.stream().gather(Gatherers.windowFixed(HeavyViews.SHAPES)).toList()) {
             Progress filling = new Progress(out, "Adding %,d heavy views", some.size());
             setup.fillViews(some, run.meters().heads(), filling);
             filling.finish();
         }
         Progress subscribing = new Progress(out, "Subscribing to %,d heavy views", views.size());
-        lumen.dispatchers().subscribeAlso(views.stream().map(Workload.View::name).toList(), random, subscribing);
+        lumen.dispatchers()
+                .subscribeAlso(views.stream().map(Workload.View::name).toList(), random, subscribing);
         subscribing.finish();
     }
 
@@ -228,7 +233,8 @@ public final class Bench {
         List<Sample> samples = findings.samples();
         Progress progress = new Progress(out, "Recomputing %,d answers with DuckDB", samples.size());
         Load load = options.load();
-        List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream()).toList();
+        List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream())
+                .toList();
         try (Oracle oracle = new Oracle(load.workload(), load.copy(), views, history)) {
             Parallel.map(samples, Parallel.clientThreads(), (_, sample) -> {
                         Optional<String> difference = oracle.judge(sample);

@@ -89,8 +89,8 @@ public final class Report {
 
     private static @Nullable Object combine(String name, @Nullable Object own, @Nullable Object other) {
         if (own instanceof Number first && other instanceof Number second && !name.equals("seed")) {
-            boolean adds =
-                    name.matches("rate|rows|heavy_views|subscribers|wrong|phantoms|.*_(checked|per_s|retries|outcomes|reconnects)");
+            boolean adds = name.matches(
+                    "rate|rows|heavy_views|subscribers|wrong|phantoms|.*_(checked|per_s|retries|outcomes|reconnects)");
             if (adds) {
                 return first.longValue() + second.longValue();
             }

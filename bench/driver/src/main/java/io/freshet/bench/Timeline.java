@@ -1,17 +1,17 @@
 package io.freshet.bench;
 
-import io.freshet.core.Frontier;
-import java.time.Duration;
-import io.freshet.bench.measure.WorstWaits;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.measure.Tick;
+import io.freshet.bench.measure.WorstWaits;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.scenario.Stage;
+import io.freshet.core.Frontier;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -78,12 +78,17 @@ final class Timeline implements AutoCloseable, Stage.Notes {
         run.supervisor().sleep(length);
         // A wait that is still going on counts too.
         Frontier heads = run.meters().heads();
-        run.supervisor().await(() -> run.meters().viewsBehind(heads).isEmpty(), Bench.CATCH_UP_LIMIT, () -> "some views are still behind " + heads);
+        run.supervisor()
+                .await(
+                        () -> run.meters().viewsBehind(heads).isEmpty(),
+                        Bench.CATCH_UP_LIMIT,
+                        () -> "some views are still behind " + heads);
         run.supervisor().sleep(Duration.ofSeconds(2));
         isLosing = false;
     }
 
-    double worstWhileLosingMs() { return worstWhileLosingMs;
+    double worstWhileLosingMs() {
+        return worstWhileLosingMs;
     }
 
     @Override
@@ -145,7 +150,8 @@ final class Timeline implements AutoCloseable, Stage.Notes {
         } else if (isLosing) {
             WorstWaits.Millis waits = run.meters().worstWaits().take();
             worstWhileLosingMs = Math.max(worstWhileLosingMs, waits.stayed());
-            out.printf("losing %4.0f s  stayed %5.0f  resumed %5.0f ms | %s%n",
+            out.printf(
+                    "losing %4.0f s  stayed %5.0f  resumed %5.0f ms | %s%n",
                     Clock.secondsSince(run.meters().window().start()), waits.stayed(), waits.resumed(), tick.line());
         } else if (seconds.isEmpty()) {
             out.println("warm-up " + tick.line());

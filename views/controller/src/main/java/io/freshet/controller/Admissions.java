@@ -82,6 +82,10 @@ final class Admissions {
         proceed();
     }
 
+    boolean isAnyDraining() {
+        return !drainingSinceNanos.isEmpty();
+    }
+
     private boolean hasHadGrace(NodeSpec node) {
         Duration grace = switch (node.role()) {
             case GATEWAY -> GATEWAY_GRACE;

@@ -62,9 +62,7 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long SERIES_EPOCH_SECONDS =
             Instant.parse("2025-01-01T00:00:00Z").getEpochSecond();
-    private static final Duration TICK = Duration.ofMillis(50);
-    /** A bigger cluster is reconciled less often, so that doing so never takes much of the leader's loop. */
-    private static final int SIZE_A_TICK = 2500;
+    private static final Duration TICK = RoundPace.TICK;
     /** With a standby, a silent worker costs no freshness, so it gets longer to come back. */
     private static final Duration PATIENCE_WITH_STANDBY = Duration.ofSeconds(3);
 
@@ -82,6 +80,7 @@ final class Leadership {
     private final DroppedTables droppedTables;
     private final Planner planner;
     private final Succession succession = new Succession();
+    private final RoundPace pace = new RoundPace();
     private final Dispatcher dispatcher;
     private final Watchers watchers;
     private final StoreAdmin stores;
@@ -95,7 +94,7 @@ final class Leadership {
     private final Env env;
     private final Timer ticker;
     private long declaredVersion = -1;
-    private int ticksWaited;
+    private boolean isUnsettled = true;
     private boolean placing;
 
     Leadership(
@@ -152,11 +151,10 @@ final class Leadership {
             workers.tick(TICK);
             planner.tick(TICK);
             sinks.tick(TICK);
-            if (++ticksWaited > size() / SIZE_A_TICK) {
+            pace.tick(size(), this::takeNews).ifPresent(elapsed -> {
                 admissions.removeDrained(this::hasWork);
-                reconcile(TICK.multipliedBy(ticksWaited));
-                ticksWaited = 0;
-            }
+                reconcile(elapsed);
+            });
         });
         declareViews();
         // The last leader may have created views and been lost before it had a moment for them.
@@ -176,11 +174,14 @@ final class Leadership {
     }
 
     void applied(Effect effect) {
+        isUnsettled |= effect instanceof Effect.CatalogChanged
+                || effect instanceof Effect.Placed
+                || effect instanceof Effect.MembershipSet;
         switch (effect) {
             case Effect.MomentAdded added -> {
                 // The finder goes first, so that a moment is marked as awaited before it is sent.
                 finder.logged(added.moment());
-                schedules.logged();
+                schedules.logged(added.moment());
             }
             case Effect.CatalogChanged changed -> {
                 followSources();
@@ -336,6 +337,14 @@ final class Leadership {
                 .sum();
     }
 
+    private boolean takeNews() {
+        return workers.takeNews(state.placement().runs())
+                || isUnsettled
+                || planner.hasMovesInMind()
+                || finder.isAnyStalled()
+                || admissions.isAnyDraining();
+    }
+
     private void declareViews() {
         if (declaredVersion != state.catalog().version()) {
             declaredVersion = state.catalog().version();
@@ -360,6 +369,8 @@ final class Leadership {
         }
         workers.diagnose();
         List<Group> groups = groups();
+        isUnsettled = !groups.stream().allMatch(Group::isSettled)
+                || !state.catalog().replacements().drafts().isEmpty();
         succession.tick(groups, elapsed);
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);

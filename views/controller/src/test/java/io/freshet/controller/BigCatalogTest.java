@@ -91,6 +91,28 @@ class BigCatalogTest {
         assertThat(sizes).containsExactly(10, 9);
     }
 
+    @Test
+    void aNewLeaderSendsItOnlyToGatewaysThatLackIt() {
+        Simulation sim = new Simulation(1, SimClusters.of(List.of("a"), 1, 1, 1));
+        List<String> voters = sim.config().names(Role.CONTROLLER);
+        voters.forEach(voter -> sim.node(voter).start(ControllerNode::start));
+        List<Long> heard = new ArrayList<>();
+        ControllerClient gateway = new ControllerClient(sim.tool("early"), catalog -> heard.add(catalog.version()));
+        CompletableFuture<Catalog> made = gateway.changeCatalog(changes);
+        sim.runUntil(made::isDone);
+        sim.runFor(ofSeconds(1));
+        heard.clear();
+
+        voters.forEach(voter -> sim.node(voter).losePower());
+        sim.runUntil(() -> !gateway.isConnected());
+        voters.forEach(voter -> sim.node(voter).start(ControllerNode::start));
+        ControllerClient late = new ControllerClient(sim.tool("late"), _ -> {});
+        sim.runUntil(() -> gateway.isConnected() && late.isConnected());
+
+        assertThat(heard).isEmpty();
+        assertThat(late.catalog().views()).hasSize(10);
+    }
+
     private record FastLink(List<Watch.Event> sent) implements Link<Watch.Event> {
         @Override
         public String peer() {

@@ -39,6 +39,7 @@ public final class WorkerNode implements Node {
     private long loadReportedAt;
     private long checkpointsReported = -1;
     private boolean enlisted;
+    private long turns;
 
     private WorkerNode(Env env) {
         this.env = env;
@@ -51,9 +52,15 @@ public final class WorkerNode implements Node {
         this.controller = new LeaderLink<>(
                 env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
         this.loadReportedAt = env.nanoTime();
+        this.turns = id.hashCode();
         env.onMembership(this::obeyPending);
         Calls.serve(env.network(), Profiling.PROTOCOL, this::profile);
-        env.every(cadence.keepAlive(), this::report);
+        long idleTurns = cadence.idleKeepAlive().dividedBy(cadence.keepAlive());
+        env.every(cadence.keepAlive(), () -> {
+            if (++turns % idleTurns == 0 || !tasks.isEmpty()) {
+                report();
+            }
+        });
     }
 
     public static Node start(Env env) {
@@ -112,7 +119,7 @@ public final class WorkerNode implements Node {
     }
 
     private void obey(Work.Orders orders) {
-        budget.shareAmong(orders.atWork());
+        budget.shareAmong(orders.atWork() > env.config().workersAtWork() ? orders.atWork() : 1);
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
                     build.run().id(),

@@ -254,6 +254,11 @@ public record ClusterConfig(
                 .toList();
     }
 
+    /** How many of one machine's workers its memory is planned for. */
+    public int workersAtWork() {
+        return get(ClusterSetting.WORKER_CORES) == 0 ? NodeSpec.WORKERS_AT_WORK : Integer.MAX_VALUE;
+    }
+
     /** The sources that the cluster began with. Unlike {@link #sources}, they are the same in every epoch. */
     public List<String> foundingSources() {
         return withNodes(nodes.stream().filter(node -> node.joined() == 0).toList())

@@ -111,6 +111,13 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Duration> STORE_LEAST_HISTORY = time("store.history_min_seconds", "s", 15, 0);
     public static final ClusterSetting<Duration> STORE_MOVE_OVERLAP = time("store.move_overlap_ms", "ms", 10_000, 0);
 
+    /**
+     * Gives each worker only so many cores and an equal part of the memory, so that all of a machine's can be at work, and a crash takes
+     * fewer runs. It is off because two whole-machine workers use a third less CPU and memory than six (journal/workers-at-work.md). Set it where
+     * many small workers are wanted.
+     */
+    public static final ClusterSetting<Long> WORKER_CORES = count("worker.cores", 0, 0, 1024);
+
     public static final ClusterSetting<Long> WORKER_MEMORY_BYTES = megabytes("worker.memory_mb", HEAP / 4 * 3);
     public static final ClusterSetting<Long> WORKER_RANGE_MEMORY_BYTES =
             megabytes("worker.range_memory_mb", HEAP / 5 * 2);

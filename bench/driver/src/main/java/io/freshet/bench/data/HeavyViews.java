@@ -34,6 +34,10 @@ public final class HeavyViews {
                 JOIN shipments.depots d ON s.eta + %2$s * interval '1 minute' <= s.promised_at
                 WHERE s.status <> 'delivered' AND d.id BETWEEN %4$d AND %5$d
                 GROUP BY s.region, %1$s""".formatted(
-                        KINDS.get(number % SHAPES), minutes, JOINS.get(number % SHAPES), firstDepot, firstDepot + DEPOTS_A_VIEW - 1);
+                        KINDS.get(number % SHAPES),
+                        minutes,
+                        JOINS.get(number % SHAPES),
+                        firstDepot,
+                        firstDepot + DEPOTS_A_VIEW - 1);
     }
 }

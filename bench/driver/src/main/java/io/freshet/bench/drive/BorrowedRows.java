@@ -77,7 +77,8 @@ public final class BorrowedRows implements AutoCloseable {
                 "SELECT position, old_row, new_row FROM freshet.changes('%s', %d, %d) WHERE table_name = '%s'"
                         .formatted(source, recordedUpTo, end, Copy.BORROWED.sqlName()))) {
             while (change.next()) {
-                rows.add(new Row(change.getLong("position"), Settler.isDelete(change), Settler.line(Copy.BORROWED, change)));
+                rows.add(new Row(
+                        change.getLong("position"), Settler.isDelete(change), Settler.line(Copy.BORROWED, change)));
             }
         }
         return rows;

@@ -1,7 +1,5 @@
 package io.freshet.bench.drive;
 
-import java.util.stream.IntStream;
-import java.io.PrintWriter;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.verify.History;
@@ -13,6 +11,7 @@ import io.freshet.core.Frontier;
 import io.netty.channel.EventLoop;
 import java.io.BufferedOutputStream;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
@@ -52,8 +52,8 @@ public final class Dispatchers implements AutoCloseable {
         this.run = run;
         this.gateways = gateways;
         this.workload = workload;
-        this.views =
-                new ArrayList<>(run.copy().views(workload).stream().map(Workload.View::name).toList());
+        this.views = new ArrayList<>(
+                run.copy().views(workload).stream().map(Workload.View::name).toList());
         this.count = count;
         this.subscriberLoops = new Loops("subscriber", Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP));
     }
@@ -91,7 +91,8 @@ public final class Dispatchers implements AutoCloseable {
     /** Starts the SELECTs. Some of those in a window of this length are kept for the oracle. */
     public void startReading(SplittableRandom random, Duration window) {
         EventLoop loop = readerLoop.all().getFirst();
-        Readers readers = new Readers(run, gateways, loop, List.copyOf(desks), random.split(), window.toNanos() / SAMPLED_READS);
+        Readers readers =
+                new Readers(run, gateways, loop, List.copyOf(desks), random.split(), window.toNanos() / SAMPLED_READS);
         new Pacer(loop, random.split(), readers, run.supervisor()).start();
     }
 
@@ -127,7 +128,7 @@ public final class Dispatchers implements AutoCloseable {
                     }
                 })
                 .forEach(run.findings()::sample);
- progress.finish();
+        progress.finish();
     }
 
     /** Drops every subscriber's connection, and returns when each has resumed and holds every commit made till now. */
@@ -158,10 +159,10 @@ public final class Dispatchers implements AutoCloseable {
     }
 
     public int count() {
- return desks.size();
-}
+        return desks.size();
+    }
 
-/** How often a subscriber had to connect again. */
+    /** How often a subscriber had to connect again. */
     public int reconnects() {
         return audiences.stream().mapToInt(Audience::reconnectCount).sum();
     }

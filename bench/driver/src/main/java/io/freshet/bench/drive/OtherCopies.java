@@ -1,7 +1,6 @@
 package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Copy;
-import io.freshet.bench.verify.History;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,12 +10,10 @@ import java.time.Duration;
 /** The drivers of the workload's other copies, which may be on other machines. They are met only through the cluster. */
 public final class OtherCopies {
     private static final Duration LIMIT = Duration.ofMinutes(30);
-    
 
     private final Gateways gateways;
     private final Supervisor supervisor;
     private final Copy copy;
-    
 
     public OtherCopies(Gateways gateways, Supervisor supervisor, Copy copy) {
         this.gateways = gateways;
@@ -40,8 +37,6 @@ public final class OtherCopies {
                     () -> "the drivers of some copies have not " + point);
         }
     }
-
-    
 
     static long number(Statement sql, String query) {
         try (ResultSet row = sql.executeQuery(query)) {

@@ -18,10 +18,10 @@ public final class Window {
     }
 
     boolean hasClosed() {
- return end != Long.MAX_VALUE;
-}
+        return end != Long.MAX_VALUE;
+    }
 
-public long start() {
+    public long start() {
         return start;
     }
 

@@ -57,6 +57,10 @@ final class JvmOptions {
         options.addAll(
                 isQuietController(node.role(), config) ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
         options.addAll(compiler(node.role(), config, machine));
+        long ownCores = node.role() == Role.WORKER ? config.get(ClusterSetting.WORKER_CORES) : 0;
+        if (ownCores > 0) {
+            options.add("-XX:ActiveProcessorCount=" + ownCores);
+        }
         if (node.role() == Role.WORKER) {
             options.addAll(forWorker(whole.cores()
                     / MemoryPlan.atWork(node, config).stream()

@@ -59,7 +59,7 @@ final class MemoryPlan {
         List<NodeSpec> all = neighbours(node, config);
         return Stream.concat(
                         all.stream().filter(each -> each.role() != Role.WORKER),
-                        all.stream().filter(each -> each.role() == Role.WORKER).limit(NodeSpec.WORKERS_AT_WORK))
+                        all.stream().filter(each -> each.role() == Role.WORKER).limit(config.workersAtWork()))
                 .toList();
     }
 
@@ -79,7 +79,7 @@ final class MemoryPlan {
             case WORKER -> {
                 // Where a machine has only some of the nodes, its few workers can't be given half of it.
                 double part = config.runsInOneFolder() ? 1 : Math.min(1, (double) workers / WORKERS_OF_A_WHOLE_CLAIM);
-                double each = part / Math.min(workers, NodeSpec.WORKERS_AT_WORK);
+                double each = part / Math.min(workers, config.workersAtWork());
                 yield new Claim(7000 * each, 50 * each);
             }
             case CONTROLLER, TOOL -> new Claim(MIN_HEAP_MB, 1);

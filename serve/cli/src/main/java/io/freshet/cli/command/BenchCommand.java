@@ -136,10 +136,16 @@ final class BenchCommand extends LumenCommand {
                     "You will cut off these machines during the run. Their gateways' subscribers are timed apart.")
     private List<String> losing = List.of();
 
-    @Option(names = "--losing-for", paramLabel = "N", description = "Go on for N seconds after the measured time, and report their worst freshness apart.")
+    @Option(
+            names = "--losing-for",
+            paramLabel = "N",
+            description = "Go on for N seconds after the measured time, and report their worst freshness apart.")
     private int losingFor;
 
-    @Option(names = "--heavy-views", paramLabel = "N", description = "Add N views to each copy of Lumen that each need much of a worker.")
+    @Option(
+            names = "--heavy-views",
+            paramLabel = "N",
+            description = "Add N views to each copy of Lumen that each need much of a worker.")
     private int heavyViews;
 
     @Option(names = "--json", description = "End with one line of JSON.")
@@ -206,7 +212,10 @@ final class BenchCommand extends LumenCommand {
                         writeThrough,
                         readThrough,
                         relays.stream().map(BenchCommand::relayAddress).toList(),
-                        losing, Duration.ofSeconds(losingFor), heavyViews, sinkPlan))
+                        losing,
+                        Duration.ofSeconds(losingFor),
+                        heavyViews,
+                        sinkPlan))
                 .toList();
     }
 

@@ -185,8 +185,8 @@ public final class Feed implements AutoCloseable {
         Timer timer = cluster.env().schedule(patience, ready::fire);
         return Futures.andFinally(woken, timer::cancel).thenApply(done -> {
             first = pull();
- isUntold = first == null;
- return done;
+            isUntold = first == null;
+            return done;
         });
     }
 
@@ -287,7 +287,7 @@ public final class Feed implements AutoCloseable {
         Optional<Lag> lag = latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
         if (lag.isPresent()) {
             owesSilence |= isUntold && delivered == null;
- isUntold = false;
+            isUntold = false;
             noticedAt = now;
             spokeAt = now;
             onLag.accept(lag.get());
@@ -317,7 +317,9 @@ public final class Feed implements AutoCloseable {
         }
         long waited = TimeUnit.NANOSECONDS.toMillis(now - openedAt);
         Moment had = resumedFrom;
-        return waited > Cluster.STALLED_MILLIS || (isUntold && !cluster.controller().isConnected()) ? Lag.of(
+        return waited > Cluster.STALLED_MILLIS
+                        || (isUntold && !cluster.controller().isConnected())
+                ? Lag.of(
                         cluster,
                         user,
                         view,

@@ -6,7 +6,6 @@ import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Parallel;
-import io.freshet.bench.drive.Progress;
 import io.freshet.bench.measure.Tick;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
@@ -83,8 +82,7 @@ public final class LumenLoad implements AutoCloseable {
             if (history != null) {
                 lumen.dispatchers().sampleSubscribers(random, Duration.ZERO);
                 Pause.seconds(1);
-                lumen.dispatchers()
-                        .sampleWholeViews(1, out);
+                lumen.dispatchers().sampleWholeViews(1, out);
             }
             lumen.writers().finish();
         } catch (BenchException e) {

@@ -1,6 +1,5 @@
 package io.freshet.e2e.client;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -166,7 +166,8 @@ class TroubleTest {
         cluster.freshet("fault", "isolate", "gateway-1").succeeded();
         try (Stream<String> lines = Site.of(cluster.gateway(1)).lines("/views/shares/changes")) {
             // The gateway's own figures show the silence, however late they are read.
-            List<Long> waited = lines.flatMap(line -> Pattern.compile("lag_ms\":(\\d+)").matcher(line).results())
+            List<Long> waited = lines.flatMap(line ->
+                            Pattern.compile("lag_ms\":(\\d+)").matcher(line).results())
                     .map(lag -> Long.parseLong(lag.group(1)))
                     .limit(2)
                     .toList();

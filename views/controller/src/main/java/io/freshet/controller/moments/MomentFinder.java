@@ -146,12 +146,15 @@ public final class MomentFinder {
     /** Tells the finder of each entry that reaches the log. */
     public void logged(Moment entry) {
         delays.accept((tickMicros.getAsLong() - entry.tickMicros()) * 1000);
-        Frontier committed = log.heads().withoutTime();
-        if (!heads.equals(committed)) {
-            heads = committed;
+        Frontier committed = entry.frontier().withoutTime();
+        if (!heads.hasAll(committed.sources()) || !heads.covers(committed)) {
             movedAtMicros = entry.tickMicros();
         }
+        heads = log.heads();
         entry.frontier().sources().forEach(source -> loggedAt.merge(source, entry.tickMicros(), Math::max));
+        if (requests.isEmpty()) {
+            return;
+        }
         List<String> wanted = sources.stream()
                 .filter(source ->
                         (source.pace() != Pace.SILENT && source.probe().trouble() == null)
@@ -201,6 +204,10 @@ public final class MomentFinder {
                 ? null
                 : "a real moment of its sources, which keep committing between the two readings: "
                         + String.join("; ", remedies);
+    }
+
+    public boolean isAnyStalled() {
+        return sources.stream().anyMatch(source -> sinceLogged(source.name()) > STALLED_MICROS);
     }
 
     /** The age of the latest moment that had this source. */

@@ -21,6 +21,9 @@ public final class MomentLog {
     /** About 15 minutes at full pace, which is as long as the sources keep their changes.  */
     private static final int KEPT = 36_000;
 
+    /** So many entries in a row have every source that answers, and outlast the lateness of any. */
+    private static final int STRETCH = 256;
+
     /** The log as a checkpoint holds it. */
     public record Image(List<Moment> entries, List<Moment> furthest) {}
 
@@ -167,15 +170,31 @@ public final class MomentLog {
                 .orElse(null);
     }
 
-    /** The last kept entry that has exactly these positions, among others, or null. */
+    /**
+     * The last kept entry that has exactly these positions, among others, or null. Positions rise along the log, but for late entries,
+     * so it searches by halves. It may miss one whose sources have since been left out for a whole {@link #STRETCH}.
+     */
     public @Nullable Moment lastAt(Frontier frontier) {
-        for (Moment entry : entries.reversed()) {
-            if (frontier.covers(entry.frontier())
-                    && entry.frontier().restrict(frontier.sources()).equals(frontier)) {
-                return entry;
+        int low = 0;
+        int high = entries.size();
+        while (high - low > STRETCH) {
+            int middle = (low + high) >>> 1;
+            if (stretch(middle - STRETCH, middle).stream().allMatch(entry -> frontier.covers(entry.frontier()))) {
+                low = middle;
+            } else {
+                high = middle;
             }
         }
-        return null;
+        return stretch(low - STRETCH, high + STRETCH).reversed().stream()
+                .filter(entry -> entry.frontier().hasAll(frontier.sources())
+                        && frontier.covers(entry.frontier())
+                        && entry.frontier().covers(frontier))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Moment> stretch(int from, int to) {
+        return entries.subList(Math.max(from, 0), Math.min(to, entries.size()));
     }
 
     /** Whether the log still holds every entry after {@code seq}. */

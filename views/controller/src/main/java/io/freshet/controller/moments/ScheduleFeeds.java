@@ -4,8 +4,10 @@ import io.freshet.controller.protocol.Schedule;
 import io.freshet.core.Moment;
 import io.freshet.runtime.net.Link;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -13,18 +15,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each run the logged moments that serve its sources. */
 public final class ScheduleFeeds {
+    /** A feed whose sources are out of reach must keep its place in the log too. */
+    private static final int ENTRIES_A_SWEEP = 1000;
+
     private final MomentLog log;
     private final SortedSet<Long> awaited = new TreeSet<>();
-    private final Set<Feed> feeds = new LinkedHashSet<>();
+    /** By the sources that they follow. Among many sources, most entries serve few of them. */
+    private final Map<List<String>, Set<Feed>> feeds = new LinkedHashMap<>();
 
     public ScheduleFeeds(MomentLog log) {
         this.log = log;
     }
 
     public Link.Listener<Schedule.Follow> accept(Link<Schedule.Event> link) {
-        Feed feed = new Feed(link);
-        feeds.add(feed);
-        return feed;
+        return new Feed(link);
     }
 
     /** A reader was given this moment. If the next leader forgets that, the worst that it can get is 40001. */
@@ -32,18 +36,24 @@ public final class ScheduleFeeds {
         awaited.add(moment.seq());
     }
 
-    /** The log has grown. */
-    public void logged() {
+    /** The log has grown by this entry. */
+    public void logged(Moment entry) {
         while (!awaited.isEmpty() && !log.keepsAfter(awaited.first())) {
             awaited.removeFirst();
         }
-        feeds.forEach(Feed::send);
+        boolean isEverybodysTurn = entry.seq() % ENTRIES_A_SWEEP == 0;
+        feeds.forEach((sources, alike) -> {
+            if (isEverybodysTurn || entry.frontier().hasAll(sources)) {
+                alike.forEach(Feed::send);
+            }
+        });
     }
 
     private final class Feed implements Link.Listener<Schedule.Follow> {
         private final Link<Schedule.Event> link;
         private @Nullable Moment served;
         private long examined;
+        private List<String> sources = List.of();
 
         Feed(Link<Schedule.Event> link) {
             this.link = link;
@@ -53,6 +63,8 @@ public final class ScheduleFeeds {
         public void onMessage(Schedule.Follow follow) {
             served = follow.last();
             examined = served.seq();
+            sources = served.frontier().sources();
+            feeds.computeIfAbsent(sources, _ -> new LinkedHashSet<>()).add(this);
             if (!log.keepsAfter(examined)
                     && served.equals(log.latest(served.frontier().sources()))) {
                 // Its sources have been out of reach for longer than the log is kept, so it has missed nothing.
@@ -92,7 +104,10 @@ public final class ScheduleFeeds {
 
         @Override
         public void onClosed() {
-            feeds.remove(this);
+            feeds.computeIfPresent(sources, (_, alike) -> {
+                alike.remove(this);
+                return alike.isEmpty() ? null : alike;
+            });
         }
     }
 }

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,15 @@ public final class Planner {
 
     private static final int WORKERS_A_REBUILD = 4;
 
+    /** An examination looks at every worker, so each so many of them space examinations out. */
+    private static final int WORKERS_AN_EXAMINATION = 200;
+
+    /** A move to workers that stand by takes little from the rest. Each so many of them allow one more at a time. */
+    private static final int SPARES_A_MOVE = 8;
+
+    /** Where several runs may move at once, this many groups on overloaded workers are examined out of turn. */
+    private static final int EXAMINED_OUT_OF_TURN = 8;
+
     private final MomentLog moments;
     private final int copies;
     private final RandomGenerator random;
@@ -54,6 +65,7 @@ public final class Planner {
     private final SavedRuns saved;
     private Duration examinedAt = Duration.ZERO;
     private int examinations;
+    private int urgentExaminations;
     private long firstOwnGroup = Long.MAX_VALUE;
     private Duration mergeAfter = Duration.ZERO;
     private Duration now = Duration.ZERO;
@@ -70,6 +82,11 @@ public final class Planner {
 
     public int copies() {
         return copies;
+    }
+
+    /** Whether some run will move if its reason lasts. */
+    public boolean hasMovesInMind() {
+        return rebalancer.hasWishes();
     }
 
     public SavedRuns saved() {
@@ -148,7 +165,10 @@ public final class Planner {
             });
             if (shortages.isEmpty()
                     && stopped.isEmpty()
-                    && now.minus(examinedAt).compareTo(EXAMINE_EVERY) >= 0) {
+                    && now.minus(examinedAt)
+                                    .compareTo(EXAMINE_EVERY.multipliedBy(
+                                            Math.ceilDiv(situation.workers().size(), WORKERS_AN_EXAMINATION)))
+                            >= 0) {
                 rebalance();
             }
             if (!shortages.isEmpty()) {
@@ -243,12 +263,13 @@ public final class Planner {
             if (latest == null) {
                 return;
             }
-            List<Group> merged = isCalm() && now.compareTo(mergeAfter) >= 0
-                    ? Regrouping.toMerge(
+            List<Group> merged = isCalm() && now.compareTo(mergeAfter) >= 0 && groups.size() > 1
+                    ? asManyAsFit(Regrouping.toMerge(
                             groups.stream()
-                                    .filter(group -> isMergeable(group) && isLasting(group))
+                                    .filter(group ->
+                                            group.speaker().isMeasured() && isMergeable(group) && isLasting(group))
                                     .toList(),
-                            quiet)
+                            quiet))
                     : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
@@ -266,6 +287,23 @@ public final class Planner {
                     repair(group, latest);
                 }
             }
+        }
+
+        /** Groups may share no work, so a merge takes no more of them than one set of workers could carry side by side. */
+        private List<Group> asManyAsFit(List<Group> groups) {
+            double cores = 0;
+            for (int count = 0; count < groups.size(); count++) {
+                Member speaker = groups.get(count).speaker();
+                cores += speaker.load().cores() / speaker.run().workers().size();
+                if (count > 1
+                        && situation
+                                .capacities()
+                                .apply(speaker.run().workers().getFirst())
+                                .isBusyWith(cores)) {
+                    return groups.subList(0, count);
+                }
+            }
+            return groups;
         }
 
         /** An earlier leader may have been keeping its groups apart, so they stay so for as long as it would have. */
@@ -372,16 +410,24 @@ public final class Planner {
                             !taken.contains(worker) && situation.config().isActive(worker.name()));
         }
 
-        /** Examines the next group in turn. Runs move one at a time, and only a drain goes ahead during other fills. */
+        /** Examines the next group in turn. Few runs move at a time, and only a drain goes ahead during other fills. */
         private void rebalance() {
             examinedAt = now;
             List<Group> groups = situation.groups();
-            if (groups.isEmpty() || groups.stream().anyMatch(Group::isMoving)) {
+            Map<WorkerId, Double> loads = situation.coresInUse();
+            long mostMoves = mostMoves(situation.workers().size() - loads.size());
+            long moving = groups.stream().filter(Group::isMoving).count();
+            if (groups.isEmpty() || moving >= mostMoves) {
                 return;
             }
-            Group group = groups.get(Math.floorMod(examinations++, groups.size()));
-            Moment latest = moments.latest(group.sources());
-            if (latest == null || !group.isSettled() || group.members().size() > copies) {
+            List<Group> due = new ArrayList<>(List.of(groups.get(Math.floorMod(examinations++, groups.size()))));
+            if (mostMoves > 1) {
+                nextOverloaded(loads)
+                        .filter(group -> group.id() != due.getFirst().id())
+                        .forEach(due::add);
+            }
+            due.removeIf(group -> !group.isSettled() || group.members().size() > copies);
+            if (due.isEmpty()) {
                 return;
             }
             rebalancer.retain(groups.stream()
@@ -390,10 +436,43 @@ public final class Planner {
                     .collect(Collectors.toSet()));
             RunFactory factory = new RunFactory(situation, List.of(), copies, random);
             Duration patience = situation.config().get(ClusterSetting.PLACEMENT_PATIENCE);
-            rebalancer
-                    .examine(group, factory, now, patience)
-                    .filter(move -> isCalm() || move.reason() == Rebalancer.Reason.DRAIN)
-                    .ifPresent(move -> begin(move, group, factory, latest));
+            long building = groups.stream()
+                    .filter(group -> !group.isSettled() && !group.isBroken())
+                    .count();
+            for (Group group : due) {
+                Moment latest = moments.latest(group.sources());
+                if (latest == null || moving >= mostMoves) {
+                    continue;
+                }
+                Rebalancer.Move move =
+                        rebalancer.examine(group, factory, now, patience).orElse(null);
+                if (move != null && (building < mostMoves || move.reason() == Rebalancer.Reason.DRAIN)) {
+                    begin(move, group, factory, latest);
+                    moving++;
+                    building++;
+                }
+            }
+        }
+
+        /** A move loads two machines. */
+        private long mostMoves(int spareWorkers) {
+            return spareWorkers < SPARES_A_MOVE
+                    ? 1
+                    : Math.clamp(Sizing.workerMachines(situation.config()) / 2, 1, 1 + spareWorkers / SPARES_A_MOVE);
+        }
+
+        private Stream<Group> nextOverloaded(Map<WorkerId, Double> loads) {
+            List<Group> all = situation.groups().stream()
+                    .filter(group -> group.isSettled()
+                            && group.members().stream()
+                                    .flatMap(member -> member.run().workers().stream())
+                                    .anyMatch(worker -> situation
+                                            .capacities()
+                                            .apply(worker)
+                                            .isBusyWith(loads.getOrDefault(worker, 0.0))))
+                    .toList();
+            return IntStream.range(0, Math.min(all.size(), EXAMINED_OUT_OF_TURN))
+                    .mapToObj(_ -> all.get(Math.floorMod(urgentExaminations++, all.size())));
         }
 
         private void begin(Rebalancer.Move move, Group group, RunFactory factory, Moment latest) {

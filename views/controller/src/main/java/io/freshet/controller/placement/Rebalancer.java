@@ -69,6 +69,10 @@ final class Rebalancer {
         wishes.remove(run.id());
     }
 
+    boolean hasWishes() {
+        return !wishes.isEmpty();
+    }
+
     /** Forgets all but these runs. */
     void retain(Set<Long> runs) {
         wishes.keySet().retainAll(runs);

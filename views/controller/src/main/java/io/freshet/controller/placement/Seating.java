@@ -28,6 +28,7 @@ final class Seating {
     private final Map<WorkerId, Seat> seats = new HashMap<>();
     private final List<Seat> open = new ArrayList<>();
     private final int copies;
+    private final int workersAtWork;
     /** The workers of each copy, if whole machines are dealt to them as evenly as can be. Fewest first. */
     private final int[] dealt;
 
@@ -53,6 +54,7 @@ final class Seating {
         }
         open.sort(Comparator.comparing((Seat seat) -> seat.zone).thenComparing(seat -> seat.machine));
         this.copies = copies;
+        this.workersAtWork = situation.config().workersAtWork();
         this.dealt = new int[copies];
         count(open, seat -> seat.machine).values().stream()
                 .sorted(Comparator.reverseOrder())
@@ -147,11 +149,11 @@ final class Seating {
     }
 
     /** Whether as many of a machine's workers as its memory is planned for are at work, and can take so much more. */
-    private static boolean isFullyStaffed(List<Seat> machine, double weight) {
+    private boolean isFullyStaffed(List<Seat> machine, double weight) {
         return machine.stream()
                         .filter(seat -> seat.ranges > 0 && !seat.capacity.isBusyWith(seat.load + weight))
                         .count()
-                >= NodeSpec.WORKERS_AT_WORK;
+                >= workersAtWork;
     }
 
     private double competition(Seat seat) {

@@ -42,6 +42,10 @@ public final class SickWorkers {
         return healthy == copies ? sick : Set.of();
     }
 
+    boolean isSuspect(WorkerId worker) {
+        return chart(worker).health.isSuspect();
+    }
+
     boolean contains(WorkerId worker) {
         return chart(worker).probation.isOn(nowNanos);
     }

@@ -3,6 +3,7 @@ package io.freshet.controller.placement;
 import io.freshet.controller.load.Capacity;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,23 @@ public record Situation(
         Function<WorkerId, Capacity> capacities,
         ClusterConfig config,
         Map<Long, Long> tableRows) {
+    /** What each worker that has a run was last measured to use. */
+    Map<WorkerId, Double> coresInUse() {
+        Map<WorkerId, Double> cores = new HashMap<>();
+        for (Group group : groups) {
+            for (Group.Member member : group.members()) {
+                List<WorkerId> own = member.run().workers();
+                for (int range = 0; range < own.size(); range++) {
+                    cores.merge(
+                            own.get(range),
+                            member.load().ranges().get(range).load().cores(),
+                            Double::sum);
+                }
+            }
+        }
+        return cores;
+    }
+
     /** What any of the workers can give. */
     Capacity leastCapacity() {
         return workers.stream().map(capacities).reduce(Capacity::least).orElse(Capacity.UNKNOWN);

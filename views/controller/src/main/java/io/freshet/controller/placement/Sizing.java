@@ -59,11 +59,7 @@ final class Sizing {
         long bigGroups = demands.values().stream()
                 .filter(demand -> demand.rows() > MOST_SLICES_IN_A_CROWD * SLICE_ROWS)
                 .count();
-        long machines = config.nodes().stream()
-                .filter(node -> node.role() == Role.WORKER)
-                .map(NodeSpec::machine)
-                .distinct()
-                .count();
+        long machines = workerMachines(config);
         long slicedGroups = demands.values().stream()
                 .filter(demand -> demand.rows() > SLICE_ROWS)
                 .count();
@@ -71,6 +67,14 @@ final class Sizing {
         this.mostSlicesForRows = bigGroups * MOST_SLICES_IN_A_CROWD >= machines * workerCores
                 ? MOST_SLICES_IN_A_CROWD
                 : MOST_SLICES_FOR_ROWS;
+    }
+
+    static long workerMachines(ClusterConfig config) {
+        return config.nodes().stream()
+                .filter(node -> node.role() == Role.WORKER)
+                .map(NodeSpec::machine)
+                .distinct()
+                .count();
     }
 
     int mostRanges() {

@@ -46,6 +46,7 @@ public final class Workers {
     private final Duration grace;
     private Duration lastNewcomerAt = Duration.ZERO;
     private Duration now = Duration.ZERO;
+    private boolean hasNews;
 
     /** Expects so many workers, and gives each up after it has been silent for {@code patience}. Every wait is longer by {@code grace}. */
     public Workers(int expected, Duration patience, Duration grace) {
@@ -73,6 +74,10 @@ public final class Workers {
             lastNewcomerAt = now;
         }
         Worker worker = byName.compute(id.name(), (_, old) -> old != null && old.id.equals(id) ? old : new Worker(id));
+        hasNews |= !worker.connected
+                || !isLive(worker)
+                || reports.size() != worker.ranges.size()
+                || !reports.stream().allMatch(report -> report.equals(worker.ranges.get(report.run())));
         worker.silentAt = now.plus(patience);
         worker.connected = true;
         worker.capacity = capacity;
@@ -86,9 +91,21 @@ public final class Workers {
         Worker worker = byName.get(id.name());
         if (worker != null && worker.id.equals(id)) {
             worker.connected = false;
+            hasNews = true;
             worker.silentAt =
                     Collections.min(List.of(worker.silentAt, now.plus(RECONNECT).plus(grace)));
         }
+    }
+
+    /** Whether any worker has come, gone or reported a change since the last call, or one of these runs' is silent or unwell. */
+    public boolean takeNews(List<Run> runs) {
+        boolean had = hasNews;
+        hasNews = false;
+        return had
+                || runs.stream().flatMap(run -> run.workers().stream()).anyMatch(id -> {
+                    Worker worker = byName.get(id.name());
+                    return worker == null || !isLive(worker) || sick.isSuspect(id);
+                });
     }
 
     /** Whether enough is known to place work: everyone has reported, or has had the time to. */

@@ -38,6 +38,11 @@ public record Cadence(int slowness) {
         return slowed.compareTo(LONGEST_KEEP_ALIVE) < 0 ? slowed : LONGEST_KEEP_ALIVE;
     }
 
+    /** The same for a worker that has no runs, which nobody is in a hurry to miss. */
+    public Duration idleKeepAlive() {
+        return KEEP_ALIVE.multipliedBy(slowness);
+    }
+
     /** How much longer than on a small cluster a worker may take to find the leader. */
     public Duration grace() {
         return KEEP_ALIVE.multipliedBy(slowness - 1L);

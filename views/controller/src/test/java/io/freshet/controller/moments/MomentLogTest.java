@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -49,6 +51,23 @@ class MomentLogTest {
             assertThat(log.latest(watched)).isEqualTo(expected);
         }
         assertThat(log.image().furthest()).hasSizeLessThan(60);
+    }
+
+    @Test
+    void theLastMomentWithAFrontierIsFoundAmongThoseOfManyCircles() {
+        Map<Frontier, Moment> last = new LinkedHashMap<>();
+        for (int turn = 0; turn < 1000; turn++) {
+            for (int circle = 1; circle <= 10; circle++) {
+                // The later circles stand still for long, and every seventh moment is a late one.
+                int position = 10 + turn / (circle * circle) - (circle == 1 && turn % 7 == 0 ? 3 : 0);
+                Moment entry = append("a%1$d:%2$d,b%1$d:%3$d".formatted(circle, position, turn));
+                last.put(Frontier.of("a" + circle, position), entry);
+            }
+        }
+
+        last.forEach((frontier, entry) -> assertThat(log.lastAt(frontier)).isEqualTo(entry));
+        assertThat(log.lastAt(Frontier.parse("a1:500,b1:3"))).isNull();
+        assertThat(log.lastAt(Frontier.of("c", 1))).isNull();
     }
 
     @Test

@@ -232,6 +232,61 @@ class RebalancingTest {
     }
 
     @Test
+    void theStandbysOfALostZoneAreRebuiltAFewAtATime() {
+        cluster.capacity = new Capacity(8, Long.MAX_VALUE);
+        addMachines(4, 1, 2);
+        createSixGroups();
+        cluster.alive.removeIf(
+                worker -> cluster.config.node(worker.name()).zone().equals("zone-0"));
+
+        long mostBuilding = 0;
+        for (int tick = 0; tick < 10 * TICKS_A_SECOND; tick++) {
+            cluster.run(1);
+            mostBuilding = Math.max(mostBuilding, runsBeingBuilt());
+        }
+        assertThat(mostBuilding).isEqualTo(2);
+        assertThat(atWork()).isSubsetOf(cluster.alive);
+        assertCopiesApart(NodeSpec::machine);
+    }
+
+    private long runsBeingBuilt() {
+        return cluster.groups().stream()
+                .mapToLong(group -> group.runs(health -> health.isSound() && !health.isReady())
+                        .size())
+                .sum();
+    }
+
+    @Test
+    void withManySpareWorkersOverloadedRunsSplitSideBySide() {
+        addMachines(100, 1, 1);
+        IntStream.range(0, 6).forEach(source -> cluster.createView(10 + source, source));
+        cluster.run(2 * TICKS_A_SECOND);
+        IntStream.range(0, 6).forEach(source -> cluster.cores.put(10L + source, 1.0));
+
+        runSeconds(10);
+        cluster.run(FakeCluster.FILL_TICKS / 2);
+        assertThat(runsBeingBuilt()).isEqualTo(6);
+        runSeconds(5);
+        assertThat(widths()).hasSize(12).containsOnly(3);
+        assertAtRest();
+    }
+
+    @Test
+    void groupsAreMergedOnlyAsFarAsAWorkerCanCarryThem() {
+        addMachines(12, 1, 1);
+        for (long view = 10; view < 14; view++) {
+            cluster.cores.put(view, 0.4);
+            cluster.createView(view, 0);
+            cluster.run(3 * TICKS_A_SECOND);
+        }
+        assertThat(cluster.groups()).hasSize(4);
+
+        cluster.cores.replaceAll((_, _) -> 0.25);
+        runSeconds(8);
+        assertThat(cluster.groups()).map(group -> group.views().size()).containsExactly(2, 2);
+    }
+
+    @Test
     void aHotKeyIsSpreadOnlyOnceItsRangeIsBusy() {
         addMachines(8, 1, 1);
         cluster.tableRows.put(0L, 12_000_000L);

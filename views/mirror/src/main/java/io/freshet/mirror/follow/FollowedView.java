@@ -50,7 +50,7 @@ public final class FollowedView {
     private volatile @Nullable Moment moment;
     private boolean live;
     private long usedNanos;
- private int reviewsBehind;
+    private int reviewsBehind;
 
     private record Waiting(Request request, long confirmation) {}
 

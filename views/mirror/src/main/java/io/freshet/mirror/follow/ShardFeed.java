@@ -165,7 +165,8 @@ public final class ShardFeed {
 
     /** Counts a review, and says whether its subscribers would do better at another gateway: the leader is silent, or a view is far behind. */
     boolean isPoorAtReview() {
-        return views().mapToInt(FollowedView::countReviewsBehind).max().orElse(0) > MOST_REVIEWS_BEHIND || !isResponsive();
+        return views().mapToInt(FollowedView::countReviewsBehind).max().orElse(0) > MOST_REVIEWS_BEHIND
+                || !isResponsive();
     }
 
     boolean isConfirmed(long confirmation) {

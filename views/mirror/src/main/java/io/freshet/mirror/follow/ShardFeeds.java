@@ -52,7 +52,7 @@ public final class ShardFeeds {
     }
 
     /** Those that it doesn't hear, or is far behind. Any thread may ask. */
- public List<Integer> silentShards() {
+    public List<Integer> silentShards() {
         return silentShards;
     }
 

@@ -290,8 +290,10 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             byView.remove(follower.viewId());
             live.remove(follower);
             busy.remove(follower);
- farBehind.remove(follower);
- stalled.remove(follower); } }
+            farBehind.remove(follower);
+            stalled.remove(follower);
+        }
+    }
 
     private static RowBatch rowsOf(Feed.Item item) {
         if (item instanceof Feed.Piece piece) {

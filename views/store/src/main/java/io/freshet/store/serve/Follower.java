@@ -33,7 +33,7 @@ final class Follower {
     private Feed.@Nullable Part sentAhead;
 
     private boolean summing;
- private boolean isFarBehind;
+    private boolean isFarBehind;
     private boolean toldOfClosing;
 
     Follower(Feed.Follow follow, Shard shard) {
@@ -90,11 +90,11 @@ final class Follower {
     }
 
     /** Whether it is being sent a long stretch of history. */
- boolean isFarBehind() {
- return isFarBehind;
-}
+    boolean isFarBehind() {
+        return isFarBehind;
+    }
 
-void onSummed() {
+    void onSummed() {
         summing = false;
     }
 
@@ -112,8 +112,8 @@ void onSummed() {
             return item;
         }
         transfer = NOTHING;
- isFarBehind = false;
- StoredView view = shard.directory().find(viewId);
+        isFarBehind = false;
+        StoredView view = shard.directory().find(viewId);
         Moment target = view == null ? null : shard.published(view);
         if (view == null || target == null || target.seq() <= version) {
             return null;
@@ -123,7 +123,7 @@ void onSummed() {
                 start == 0 ? null : view.lineage().backTo(at -> at.seq() == start, at -> at.seq() < start);
         transfer = missed == null ? snapshot(view, target) : whileKept(view, replay(missed));
         version = target.seq();
- isFarBehind = missed != null && missed.size() > LONG_REPLAY;
+        isFarBehind = missed != null && missed.size() > LONG_REPLAY;
         return transfer.next();
     }
 

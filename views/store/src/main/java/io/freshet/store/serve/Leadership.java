@@ -44,7 +44,7 @@ public final class Leadership implements ShardListener {
     private final Shard shard;
     private final Audit audit;
     private final Room room;
- private final ReplayTurns replayTurns;
+    private final ReplayTurns replayTurns;
     private final LeaseExpiry expiry;
     private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
@@ -68,7 +68,7 @@ public final class Leadership implements ShardListener {
         this.group = group;
         this.shard = shard;
         this.audit = new Audit(env.metrics());
- this.replayTurns = new ReplayTurns(env);
+        this.replayTurns = new ReplayTurns(env);
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.stoppedViews = new StoppedViews(group, shard, this::propose);
@@ -90,10 +90,10 @@ public final class Leadership implements ShardListener {
     }
 
     ReplayTurns replayTurns() {
- return replayTurns;
-}
+        return replayTurns;
+    }
 
-/** The term is over. The group closes the sessions. */
+    /** The term is over. The group closes the sessions. */
     public void end() {
         ticker.cancel();
         reporter.cancel();
