@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** Says how a gateway would run a one-off query: its operators, and the path to each input that would be taken now. */
@@ -60,8 +61,14 @@ public final class QueryExplainer {
         this.reader = new InputReader(cluster, job, scope, SystemRows.NONE, query, bindings, runner.wanted());
     }
 
+    /** Sizes, paths and orders all rest on counts of rows, so they are not for a reader from whom a plain view may hide some. */
     public static CompletableFuture<List<String>> explain(
-            Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings) {
+            Cluster cluster, Job job, ReadScope scope, CompiledQuery query, Bindings bindings, LongPredicate mayRead) {
+        if (query.inputs.stream().anyMatch(input -> isHidden(input, mayRead))) {
+            return CompletableFuture.completedFuture(List.of(
+                    headline(query, GUESSED_ROWS, GUESSED_ROWS),
+                    "Its plan is shown only to those who may read all its inputs"));
+        }
         return QueryRunner.of(cluster.env(), job, query, bindings).thenCompose(runner -> {
             QueryExplainer explainer = new QueryExplainer(cluster, job, scope, query, bindings, runner);
             return explainer
@@ -74,18 +81,30 @@ public final class QueryExplainer {
         });
     }
 
-    /** The first line ends as PostgreSQL's does, since programs read their estimates there. */
-    private List<String> lines(List<Line> inputs) {
-        long met = inputs.stream().mapToLong(Line::rows).sum();
-        long rows = Math.min(
-                runner.wanted(), inputs.stream().mapToLong(Line::rows).max().orElse(1));
-        List<String> lines = new ArrayList<>(List.of(String.format(
+    private static boolean isHidden(Input input, LongPredicate mayRead) {
+        return switch (input) {
+            case Input.View view -> !mayRead.test(view.view().id());
+            case Input.Table table -> !mayRead.test(table.scan().table().id());
+            case Input.Computed _, Input.Values _ -> false;
+        };
+    }
+
+    /** It ends as PostgreSQL's does, since programs read their estimates there. */
+    private static String headline(CompiledQuery query, long met, long rows) {
+        return String.format(
                 Locale.ROOT,
                 "Computed once, by this gateway%s  (cost=0.00..%.2f rows=%d width=%d)",
                 query.select.order().isEmpty() ? "" : ", and then sorted",
                 COST_OF_A_ROW * (double) met,
                 Math.max(1, rows),
-                BYTES_OF_A_VALUE * query.select.columns().size())));
+                BYTES_OF_A_VALUE * query.select.columns().size());
+    }
+
+    private List<String> lines(List<Line> inputs) {
+        long met = inputs.stream().mapToLong(Line::rows).sum();
+        long rows = Math.min(
+                runner.wanted(), inputs.stream().mapToLong(Line::rows).max().orElse(1));
+        List<String> lines = new ArrayList<>(List.of(headline(query, met, rows)));
         if (query.projection == null) {
             lines.addAll(PlanTree.draw(OneShot.explain(withScans(runner.fixedPlan()), sizesOf(inputs)), _ -> ""));
         }

@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** SELECT and SUBSCRIBE: on their own, in a COPY, or behind a cursor. */
@@ -214,14 +215,15 @@ final class Reads {
     private CompletableFuture<List<String>> explainQuery(
             Job job, Bound.ExplainQuery explain, Planned planned, Bindings bindings, ViewExplainer views) {
         List<String> lines = new ArrayList<>();
-        return QueryExplainer.explain(session.cluster, job, session.transactions.current(), planned.query(), bindings)
+        LongPredicate mayRead = relation -> session.caller.user().mayRead(planned.catalog(), relation);
+        return QueryExplainer.explain(session.cluster, job, session.transactions.current(), planned.query(), bindings, mayRead)
                 .thenApply(lines::addAll)
                 .thenCompose(_ -> explain.analyze()
                         ? analyze(job, planned, bindings)
                         : CompletableFuture.completedFuture(List.<String>of()))
                 .thenApply(lines::addAll)
                 .thenCompose(_ -> Futures.all(planned.query().views().stream()
-                        .filter(view -> session.caller.user().mayRead(planned.catalog(), view.id()))
+                        .filter(view -> mayRead.test(view.id()))
                         .map(views::explain)
                         .toList()))
                 .thenApply(ofViews -> {

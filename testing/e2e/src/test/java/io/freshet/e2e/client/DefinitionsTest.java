@@ -72,6 +72,8 @@ class DefinitionsTest {
             }
             try (Client ana = Client.as("tn_ana", PASSWORD)) {
                 assertThat(ana.error("SET ROLE freshet")).isEqualTo("42501");
+                assertThat(ana.rows("EXPLAIN SELECT * FROM tn.mine WHERE kg > 19"))
+                        .isEqualTo(ana.rows("EXPLAIN SELECT * FROM tn.mine WHERE kg > 20"));
                 assertThat(ana.error("DECLARE t CURSOR FOR SUBSCRIBE tn.total")).isEqualTo("0A000");
                 ana.run("DECLARE c CURSOR FOR SUBSCRIBE tn.mine WHERE 100 / (kg - 20) <> 0");
                 assertThat(changes(ana, 1)).containsExactly("1|10|1");
