@@ -324,6 +324,8 @@ for cut in range(CUTS):
             if ("damaged" in line or "The node ended" in line) and (log, line) not in reported:
                 reported.add((log, line))
                 print(" ", log.stem, line[-260:])
+                if "is damaged or missing" in line and log.stem.startswith(("a-", "b-")):
+                    wrong(f"{log.stem} lost a checkpoint: {line[-260:]}")
     if problems:
         break
 verdict(not problems, f"{cut + 1} cuts, {counts}: {problems[0] if problems else 'nothing acknowledged was lost'}")

@@ -18,6 +18,7 @@ import java.util.List;
 record TransferServer(RaftLog ledger, CheckpointLog checkpoints, Checkpointer checkpointer)
         implements Calls.Handler<Transfer.Request, Transfer.Reply> {
     private static final int PAGE_BYTES = 2 << 20;
+    private static final String REPLACED = "it has replaced the checkpoint";
 
     @Override
     public void handle(Transfer.Request request, Responder<Transfer.Reply> responder) {
@@ -61,7 +62,7 @@ record TransferServer(RaftLog ledger, CheckpointLog checkpoints, Checkpointer ch
                 checkpointer.request();
                 responder.refuse("its checkpoint is damaged");
             } else {
-                responder.refuse("it has replaced the checkpoint");
+                responder.refuse(REPLACED);
             }
         });
     }
@@ -77,11 +78,15 @@ record TransferServer(RaftLog ledger, CheckpointLog checkpoints, Checkpointer ch
     }
 
     private void verify(Manifest checkpoint, Responder<Transfer.Reply> responder) {
+        if (!checkpoint.equals(checkpoints.latest())) {
+            responder.refuse(REPLACED);
+            return;
+        }
         checkpoints.verifyMaps(checkpoint, sound -> {
             if (!sound && checkpoint.equals(checkpoints.latest())) {
                 throw new DiskException("the disk has spoiled the files of a checkpoint", null);
             }
-            responder.refuse(sound ? "its checkpoint was damaged on the way" : "it has replaced the checkpoint");
+            responder.refuse(sound ? "its checkpoint was damaged on the way" : REPLACED);
         });
     }
 }

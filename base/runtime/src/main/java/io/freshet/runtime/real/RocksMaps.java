@@ -204,7 +204,7 @@ final class RocksMaps {
     /** Returns false if the file is damaged or missing. A checkpoint that is replaced loses its files at any instant. */
     private static boolean adopt(SavedFile saved, Path file, Path own) throws IOException {
         try {
-            if (saved.size() == 0 && Files.notExists(file)) {
+            if (saved.size() == 0) {
                 // The manifest says all that there is to know of an empty file.
                 Files.createFile(own);
             } else if (isTable(saved.name())) {

@@ -99,6 +99,8 @@ class RocksMapTest {
             DiskMap without = disk.openMap(SAVED, files);
             if (sound.length == 0) {
                 assertThat(valuesOf(without.snapshot())).hasSize(ENTRIES).containsOnly("second");
+                Files.writeString(file, "what its inode held before");
+                assertThat(disk.openMap(SAVED, files)).isNotNull();
             } else {
                 assertThat(without).isNull();
             }
