@@ -9,7 +9,7 @@ from multiprocessing.connection import Connection, wait
 from pathlib import Path
 
 import project
-from kinds import CORES, SPARE, Kind, kind_of
+from kinds import CLUSTER, CORES, SPARE, Kind, kind_of
 from project import ROOT, TestClass
 from supervisor import SCRATCH, Ending, in_own_network, supervise
 
@@ -19,6 +19,9 @@ SECONDS_A_JVM = 60
 HEAP_GIGABYTES = 6
 # How long a job may go without any of its tests ending.
 PATIENCE = 60 * (20 if CORES >= 16 else 60)
+# These JVMs end too soon to repay all their compiling. Clusters under load keep the defaults. See journal/quick-check.md.
+LESS_INLINING = ["-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=1000"]
+FIRST_COMPILER_IN_NODES = "-Dnodes.java_options=-XX:TieredStopAtLevel=1"
 
 
 @dataclass(frozen=True)
@@ -68,12 +71,18 @@ def test_jvm(classes: list[TestClass], expected_seconds: float, options: list[st
         threads = min(CORES, kind.cores)
         size = [
             f"-Xmx{kind.gigabytes}g",
+            f"-Xmn{kind.gigabytes // 4}g",
+            "-XX:+UseParallelGC",
+            "-XX:+UseTransparentHugePages",
             f"-XX:ParallelGCThreads={threads}",
             f"-Djava.util.concurrent.ForkJoinPool.common.parallelism={max(1, threads - 1)}",
         ]
     command = [
         f"{os.environ['JAVA_HOME']}/bin/java",
         *size,
+        *LESS_INLINING,
+        *([FIRST_COMPILER_IN_NODES] if kind is CLUSTER else []),
+        "-XX:+UseCompactObjectHeaders",
         f"-Djava.io.tmpdir={SCRATCH}",
         *project.java_options(module),
         *options,

@@ -71,7 +71,7 @@ def build(classes: list[TestClass], afresh: bool, properties: list[str]) -> None
 
 
 def other_jobs(quick: bool, seconds: dict[str, int], report: Report) -> list[Job]:
-    heap = f"MAVEN_OPTS={os.environ.get('MAVEN_OPTS', '')} -Xmx{LINT.gigabytes - 1}g"
+    heap = f"MAVEN_OPTS={os.environ.get('MAVEN_OPTS', '')} -Xmx{LINT.gigabytes - 1}g {' '.join(jobs.LESS_INLINING)}"
     lint = ["env", heap, *project.MAVEN, "--threads", str(min(CORES, LINT.cores)), "-Plint"]
     # It goes first, since it is the likeliest to fail. Maven may have to fetch the linters.
     others = [

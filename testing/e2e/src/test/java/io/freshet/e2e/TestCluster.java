@@ -33,6 +33,11 @@ public final class TestCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int SPARE_PORTS = 16;
 
+    /** What the check's runner asks of the nodes' JVMs. */
+    private static final List<String> JAVA_OPTIONS = Stream.ofNullable(System.getProperty("nodes.java_options"))
+            .map(options -> "--set=java_options=" + options)
+            .toList();
+
     private final Map<String, NodeProcesses.Pause> pauses = new ConcurrentHashMap<>();
     private final Path dir;
     private final Thread cleanUp = new Thread(this::stopAndDelete);
@@ -62,7 +67,7 @@ public final class TestCluster implements AutoCloseable {
                     .port();
             List<?> options =
                     List.of("--sources", String.join(",", sources), "--workers", 2, "--port", port, "--allow-faults");
-            return Stream.concat(options.stream(), Stream.of(moreOptions));
+            return Stream.of(options, JAVA_OPTIONS, List.of(moreOptions)).flatMap(List::stream);
         });
     }
 

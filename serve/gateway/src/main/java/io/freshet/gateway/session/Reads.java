@@ -216,7 +216,8 @@ final class Reads {
             Job job, Bound.ExplainQuery explain, Planned planned, Bindings bindings, ViewExplainer views) {
         List<String> lines = new ArrayList<>();
         LongPredicate mayRead = relation -> session.caller.user().mayRead(planned.catalog(), relation);
-        return QueryExplainer.explain(session.cluster, job, session.transactions.current(), planned.query(), bindings, mayRead)
+        return QueryExplainer.explain(
+                        session.cluster, job, session.transactions.current(), planned.query(), bindings, mayRead)
                 .thenApply(lines::addAll)
                 .thenCompose(_ -> explain.analyze()
                         ? analyze(job, planned, bindings)
