@@ -8,6 +8,7 @@ import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimDisk implements Disk {
     private final SplittableRandom random;
     private final TreeMap<String, SimFile> files = new TreeMap<>();
+    private final List<SimScratchFile> scratch = new ArrayList<>();
     private long capacity = 1L << 40;
     private long syncNanos;
     private long syncedNanos;
@@ -58,6 +60,11 @@ public final class SimDisk implements Disk {
         if (!candidates.isEmpty()) {
             candidates.get(random.nextInt(candidates.size())).flipBit(random);
         }
+    }
+
+    /** Changes bytes all over the scratch files that have been made on it. */
+    public void spoilScratchFiles() {
+        scratch.forEach(SimScratchFile::spoil);
     }
 
     void setSyncTime(Duration each) {
@@ -133,7 +140,9 @@ public final class SimDisk implements Disk {
 
     @Override
     public ScratchFile newFile() {
-        return new SimScratchFile();
+        scratch.removeIf(SimScratchFile::isClosed);
+        scratch.add(new SimScratchFile());
+        return scratch.getLast();
     }
 
     @Override

@@ -7,8 +7,10 @@ import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** Scratch dies with the process, so only its saved form is a file that faults can strike. */
+/** Scratch dies with the process, so only its saved form is among the disk's files. */
 public final class SimScratchFile implements ScratchFile {
+    private static final int BYTES_PER_FAULT = 31;
+
     private byte[] contents = {};
     private int size;
     private boolean closed;
@@ -37,6 +39,12 @@ public final class SimScratchFile implements ScratchFile {
         SimScratchFile copy = new SimScratchFile();
         copy.append(contents, size);
         return copy;
+    }
+
+    void spoil() {
+        for (int at = 0; at < size; at += BYTES_PER_FAULT) {
+            contents[at]++;
+        }
     }
 
     public boolean isClosed() {
