@@ -222,11 +222,9 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
         return !any(health -> health.isSound() && health.phase() != Phase.FILLING);
     }
 
-    /** The run that is on its way from a checkpoint, if nothing publishes meanwhile. */
-    Optional<Run> resuming() {
-        return runs(health -> !isPublishing() && health.isSound() && !health.isReady()).stream()
-                .filter(run -> run.resumes() != null)
-                .findFirst();
+    /** Whether a run is on its way from a checkpoint. */
+    boolean isResuming() {
+        return runs(health -> health.isSound() && !health.isReady()).stream().anyMatch(run -> run.resumes() != null);
     }
 
     List<Run> runs(Predicate<RunHealth> test) {

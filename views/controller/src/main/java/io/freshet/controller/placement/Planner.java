@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,11 @@ public final class Planner {
     private static final Duration SHORTEST_LIFE = Duration.ofMillis(500);
     /** A run from a checkpoint has the processors to itself for this long. Then a fill races it, in case it has far to go. */
     private static final Duration HEAD_START = Duration.ofSeconds(15);
+
+    /** A recent checkpoint leaves far less work than a fill, so whatever slows its run would slow a fill more. */
+    private static final Duration LONG_HEAD_START = Duration.ofMinutes(1);
+
+    private static final Duration RECENT = Duration.ofMinutes(3);
 
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
@@ -362,10 +368,7 @@ public final class Planner {
             }
             stop(failed);
             stop(handovers.relieved(group));
-            Optional<Run> resuming = group.resuming();
-            if (resuming.isPresent()
-                    ? age(resuming.get()).compareTo(HEAD_START) < 0
-                    : group.needsState() && resume(group)) {
+            if (givesHeadStart(group) || (!group.isResuming() && group.needsState() && resume(group))) {
                 return;
             }
             List<Run> staying = group.staying().stream().map(Member::run).toList();
@@ -376,6 +379,24 @@ public final class Planner {
             } else if (!group.isMoving() && group.runs(RunHealth::isReady).size() >= copies) {
                 stop(group.spares(copies));
             }
+        }
+
+        /** Groups that went on from checkpoints together get standbys once all have caught up, since readers wait for those. */
+        private boolean givesHeadStart(Group group) {
+            return group.runs(RunHealth::isSound).stream().anyMatch(this::hasHeadStart)
+                    && situation.groups().stream()
+                            .flatMap(each -> each.runs(health -> health.isSound() && !health.isReady()).stream())
+                            .anyMatch(this::hasHeadStart);
+        }
+
+        private boolean hasHeadStart(Run run) {
+            if (run.resumes() == null) {
+                return false;
+            }
+            Moment latest = moments.latest(run.sources());
+            boolean isRecent = latest != null
+                    && latest.tickMicros() - run.start().tickMicros() < TimeUnit.MICROSECONDS.convert(RECENT);
+            return age(run).compareTo(isRecent ? LONG_HEAD_START : HEAD_START) < 0;
         }
 
         /** When machines fall silent, the rest have just been given their load. To build all the lost standbys at once would stall the holders. */

@@ -65,6 +65,9 @@ final class FakeCluster {
     /** Whether a run that is told to take the leases from a live holder is too slow ever to. */
     boolean heirsLag;
 
+    /** The runs of this view get nowhere. */
+    long heldView;
+
     int runsStarted;
 
     private final Workers workers = new Workers(0, Duration.ofSeconds(3), Duration.ZERO);
@@ -95,6 +98,15 @@ final class FakeCluster {
                 .toList();
         config = config.with(config.membership().apply(Membership.Change.joining(nodes)));
         nodes.forEach(node -> alive.add(new WorkerId(node.name(), 1, null)));
+    }
+
+    /** Every worker restarts, with a checkpoint of the start of each run that it had. */
+    void restartWorkers() {
+        alive.replaceAll(worker -> {
+            WorkerId next = new WorkerId(worker.name(), 2, null);
+            planner.saved().heard(next, placement.runs().stream().filter(run -> run.workers().contains(worker)).map(run -> new SavedRange(run, run.start())).toList());
+            return next;
+        });
     }
 
     void drain(WorkerId worker) {
@@ -202,7 +214,7 @@ final class FakeCluster {
     }
 
     private boolean isFilled(Run run) {
-        return ages.getOrDefault(run.id(), 0) > FILL_TICKS;
+        return ages.getOrDefault(run.id(), 0) > FILL_TICKS && !run.views().contains(heldView);
     }
 
     private static TableDef table(int source) {

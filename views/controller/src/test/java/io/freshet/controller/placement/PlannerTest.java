@@ -111,6 +111,31 @@ class PlannerTest {
     }
 
     @Test
+    void runsFromRecentCheckpointsShareTheirMachinesWithNoFillOrStandbyForAMinute() {
+        cluster.createView(10, 0);
+        cluster.createView(11, 1);
+        cluster.run(40);
+        cluster.heldView = 11;
+        cluster.restartWorkers();
+
+        cluster.run(50 * FakeCluster.TICKS_A_SECOND);
+        assertThat(cluster.placement.runs()).hasSize(2).allMatch(run -> run.resumes() != null);
+        cluster.run(15 * FakeCluster.TICKS_A_SECOND);
+        assertThat(cluster.placement.runs()).hasSize(4);
+    }
+
+    @Test
+    void standbysFollowAsSoonAsEveryRunFromACheckpointHasCaughtUp() {
+        cluster.createView(10, 0);
+        cluster.run(40);
+        cluster.restartWorkers();
+        cluster.run(40);
+
+        assertOneSettledGroup();
+        assertThat(cluster.holders()).allMatch(run -> run.resumes() != null);
+    }
+
+    @Test
     void aBriefPauseRebuildsNothing() {
         cluster.createView(10, 0);
         cluster.run(20);
