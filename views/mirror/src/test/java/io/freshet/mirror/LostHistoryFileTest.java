@@ -69,7 +69,16 @@ class LostHistoryFileTest {
     }
 
     private StoreCluster start(long checkpointBytes) {
-        StoreCluster cluster = new StoreCluster(1, 1, Map.of("store.history_seconds", 20L, "store.history_bytes", 64_000_000L, "consensus.checkpoint_bytes", checkpointBytes));
+        StoreCluster cluster = new StoreCluster(
+                1,
+                1,
+                Map.of(
+                        "store.history_seconds",
+                        20L,
+                        "store.history_bytes",
+                        64_000_000L,
+                        "consensus.checkpoint_bytes",
+                        checkpointBytes));
         cluster.declare(List.of(bulky));
         cluster.startWorker(1, List.of(bulky), 1);
         return cluster;

@@ -28,11 +28,15 @@ final class MarkingPace {
 
     private static final long LEAST_REST_NANOS = 10_000_000_000L;
 
+    /** What grows a heap at first is a checkpoint, and no garbage. */
+    private static final long LOADING_NANOS = 10_000_000_000L;
+
     /** One prepares them, and the news of an earlier one may come late. */
     private static final int COLLECTIONS_BEFORE_MIXED = 2;
 
     private final long crowdedBytes;
     private final double leastGrowthBytes;
+    private final long loadedNanos;
     private long leastBytes;
     private long lastBytesAfterMixed;
     private long collections;
@@ -44,7 +48,8 @@ final class MarkingPace {
     MarkingPace(long maxBytes, long youngBytes, long nowNanos) {
         this.leastGrowthBytes = (double) Math.max(LEAST_GROWTH_BYTES, youngBytes / 2);
         this.crowdedBytes = (long) (CROWDED * maxBytes);
-        this.restUntil = nowNanos + LEAST_REST_NANOS;
+        this.loadedNanos = nowNanos + LOADING_NANOS;
+        this.restUntil = loadedNanos;
     }
 
     /** Does nothing unless the JVM's own threshold is off. The executor's thread waits for each cycle. */
@@ -92,9 +97,8 @@ final class MarkingPace {
         boolean isReclaiming = ++collections <= COLLECTIONS_BEFORE_MIXED || bytesAfterMixed != lastBytesAfterMixed;
         lastBytesAfterMixed = bytesAfterMixed;
         leastBytes = Math.min(leastBytes, oldBytes);
-        boolean isDue = oldBytes - leastBytes > Math.max(leastGrowthBytes, GROWTH * leastBytes)
-                || oldBytes > crowdedBytes
-                || nowNanos - restUntil > 0;
+        boolean hasGrown = oldBytes - leastBytes > Math.max(leastGrowthBytes, GROWTH * leastBytes);
+        boolean isDue = (hasGrown && nowNanos - loadedNanos > 0) || oldBytes > crowdedBytes || nowNanos - restUntil > 0;
         if (isMarking || isReclaiming || !isDue) {
             return false;
         }

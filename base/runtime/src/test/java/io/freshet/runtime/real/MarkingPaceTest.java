@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class MarkingPaceTest {
     private static final long SECOND = 1_000_000_000L;
 
-    private final MarkingPace pace = new MarkingPace(2000L << 20, 64 << 20, 0);
+    private final MarkingPace pace = new MarkingPace(2000L << 20, 64 << 20, -60 * SECOND);
     private long afterMixed;
 
     private boolean young(long oldMb, long second) {
@@ -32,6 +32,14 @@ class MarkingPaceTest {
         assertThat(young(450, 2)).isFalse();
         assertThat(young(470, 3)).isTrue();
         assertThat(young(600, 4)).as("while it marks").isFalse();
+    }
+
+    @Test
+    void aNodeThatIsLoadingMarksOnlyACrowdedHeap() {
+        for (int oldMb = 100; oldMb < 900; oldMb += 100) {
+            assertThat(young(oldMb, -55)).isFalse();
+        }
+        assertThat(young(1000, -55)).isTrue();
     }
 
     @Test

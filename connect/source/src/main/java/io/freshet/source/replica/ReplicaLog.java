@@ -84,7 +84,7 @@ final class ReplicaLog {
         window.reset(from);
         marks.addAll(saved);
         amidPieces = saved.getLast().amidPieces();
-        recoverNextPage(replay, done);
+        recoverAfter(from, replay, done);
     }
 
     /** The wall clock as it ran at the start. If it followed a jump, the whole log would suddenly be too old. */
@@ -227,26 +227,35 @@ final class ReplicaLog {
         return bytesAdded;
     }
 
-    private void recoverNextPage(Consumer<CommittedEntry> replay, Runnable done) {
-        segments.read(received().sequence(), PAGE_BYTES, page -> {
-            List<Stored> records = decode(page);
-            int taken = 0;
-            while (taken < records.size() && records.get(taken).entry().follows(received())) {
-                remember(records.get(taken));
-                replay.accept(records.get(taken++).entry());
-            }
-            if (taken > 0) {
-                storage.whenRoom(() -> recoverNextPage(replay, done));
-                return;
-            }
-            if (segments.lastKey() > received().sequence()) {
-                LOG.warn(
-                        "The log after entry {} is damaged, and will be fetched again. Check the disk.",
-                        received().sequence());
-                segments.truncateAfter(received().sequence());
-            }
-            done.run();
-        });
+    /** Each page is read and decompressed while the one before it is replayed. */
+    private void recoverAfter(LogPoint point, Consumer<CommittedEntry> replay, Runnable done) {
+        segments.read(
+                point.sequence(),
+                PAGE_BYTES,
+                page -> storage.whenRoom(() -> {
+                    List<Stored> records = decode(page);
+                    LogPoint end = point;
+                    int taken = 0;
+                    while (taken < records.size() && records.get(taken).entry().follows(end)) {
+                        end = records.get(taken++).entry().point();
+                    }
+                    if (taken > 0) {
+                        List<Stored> following = records.subList(0, taken);
+                        env.execute(() -> following.forEach(stored -> {
+                            remember(stored);
+                            replay.accept(stored.entry());
+                        }));
+                        recoverAfter(end, replay, done);
+                        return;
+                    }
+                    if (segments.lastKey() > received().sequence()) {
+                        LOG.warn(
+                                "The log after entry {} is damaged, and will be fetched again. Check the disk.",
+                                received().sequence());
+                        segments.truncateAfter(received().sequence());
+                    }
+                    done.run();
+                }));
     }
 
     private void remember(Stored stored) {

@@ -104,7 +104,13 @@ final class FakeCluster {
     void restartWorkers() {
         alive.replaceAll(worker -> {
             WorkerId next = new WorkerId(worker.name(), 2, null);
-            planner.saved().heard(next, placement.runs().stream().filter(run -> run.workers().contains(worker)).map(run -> new SavedRange(run, run.start())).toList());
+            planner.saved()
+                    .heard(
+                            next,
+                            placement.runs().stream()
+                                    .filter(run -> run.workers().contains(worker))
+                                    .map(run -> new SavedRange(run, run.start()))
+                                    .toList());
             return next;
         });
     }
