@@ -1,10 +1,11 @@
 """Judges big views under faults. Each view has the columns (a, b), and a row (-1, N) that names the version of its tables.
 
 One writer makes each version in one transaction, and PostgreSQL then says what every view must add up to. Subscribers
-and readers are processes of their own, which note what they were given.
+and readers are processes of their own, which note what they were given. GATEWAYS=N spreads them over more gateways.
 """
 
 import multiprocessing
+import os
 import random
 import threading
 import time
@@ -64,6 +65,9 @@ def covers(frontier, other):
 class Trial:
     def __init__(self, cluster, allowed=()):
         self.cluster, self.allowed = cluster, OF_FAULTS + allowed
+        self.gateways = range(1, int(os.environ.get("GATEWAYS", 2)) + 1)
+        if len(self.gateways) > 2:
+            cluster.freshet("apply", "--gateways", str(len(self.gateways)))
         self.queries, self.expected, self.last = {}, {}, {}
         self.answers, self.errors, self.problems = [], Counter(), []
         self.notes, self.over = FORK.SimpleQueue(), threading.Event()
@@ -96,8 +100,8 @@ class Trial:
 
     def watch(self):
         """Call it before any thread is started."""
-        jobs = [(self._subscribe, view, gateway) for view in self.queries for gateway in (1, 2)]
-        for job, *arguments in [*jobs, (self._read, 1), (self._read, 2)]:
+        jobs = [(self._subscribe, view, number) for view in self.queries for number in (1, 2)]
+        for job, *arguments in [*jobs, *((self._read, gateway) for gateway in self.gateways)]:
             self.clients.append(FORK.Process(target=job, args=arguments, daemon=True))
             self.clients[-1].start()
         threading.Thread(target=self._collect, daemon=True).start()
@@ -211,7 +215,7 @@ class Trial:
                 if error.sqlstate == "72000":
                     closed, frontier = Sum(), None
                 time.sleep(random.random())
-            gateway = 3 - gateway
+            gateway = gateway % len(self.gateways) + 1
 
     def _read(self, gateway):
         while True:

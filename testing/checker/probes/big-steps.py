@@ -2,18 +2,21 @@
 
 Every answer of five views, to readers and to subscribers that stay or roam, must be PostgreSQL's for the version that it names.
 With OTHER_VIEWS=1 it has twenty, of the other operators. With FILTERED=1 every client asks for a few keys.
-SEED, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
+With STUTTER=1 the holder is paused until its standby begins a step, woken so that the standby leaves off, and then killed.
+SEED, ROWS, GATEWAYS, SECONDS_OF_LOAD and SETTINGS (NAME=VALUE, with spaces between) vary the run.
 """
 
 import os
 import random
+import threading
 import time
 
 import psycopg
 from harness import Cluster, Postgres, verdict
 from versions import Trial
 
-ROWS = 120_000
+ROWS = int(os.environ.get("ROWS", 120_000))
+STUTTER = bool(os.environ.get("STUTTER"))
 VIEWS = {
     "plain": "SELECT id, v || ' ' || note FROM {s}.t",
     "cancelling": "SELECT v % 50000, note FROM {s}.t",
@@ -63,7 +66,7 @@ def some_keys():
     return f"WHERE a IN (-1, {', '.join(str(key) for key in draw.sample(range(ROWS // 2), 40))})"
 
 
-trial = Trial(cluster, allowed=("72000",))
+trial, committed = Trial(cluster, allowed=("72000",)), threading.Event()
 for name, query in (OTHER_VIEWS if os.environ.get("OTHER_VIEWS") else VIEWS).items():
     trial.define(name, query, "s", "version", [some_keys() for _ in range(3)] if os.environ.get("FILTERED") else [""])
 trial.expect(oracle, "version", version := 0)
@@ -102,7 +105,10 @@ def write():
     global version
     changes = "; ".join(change() for _ in range(draw.choice([1, 1, 2])))
     statement = f"UPDATE {{s}}.version SET n = n + 1 RETURNING n; {changes}"
+    if STUTTER:
+        cluster.connect().execute(f"REFRESH MATERIALIZED VIEW {name}")
     reached = send(statement.format(s="s"))
+    committed.set()
     while not reached:
         reached = send("UPDATE s.ticks SET n = n + 1 RETURNING n") and send("SELECT n FROM s.version")
     if reached != (version,):
@@ -110,10 +116,30 @@ def write():
         trial.expect(oracle, "version", version := version + 1)
 
 
+def stutter():
+    status = cluster.status()
+    workers = {node["name"]: node for node in status["nodes"] if node["role"] == "worker"}
+    if not (names := status["views"][0]["workers"]) or not all(node["ready"] for node in workers.values()):
+        return
+    committed.clear()
+    if not committed.wait(20):
+        return
+    holder, kills = workers[names[0]], faults.random() < 0.6
+    trial.log("stutter", holder["name"], "and kill it" if kills else "")
+    for blow, low, high in (cluster.pause, 0.05, 0.3), (cluster.resume, 0.25, 0.45):
+        time.sleep(faults.uniform(low, high))
+        blow(holder)
+    time.sleep(faults.uniform(0.06, 0.25))
+    if kills:
+        cluster.kill(holder)
+        cluster.freshet("start", holder["name"])
+
+
 trial.watch()
 trial.repeat(write, 0.3)
 trial.repeat(lambda: send("UPDATE s.ticks SET n = n + 1 RETURNING n"), 0.03)
-trial.repeat(lambda: trial.strike(faults, ["worker", "worker", "store", "store", "replica", "gateway"]), 1)
+victims = ["worker", "worker", "store", "store", "replica", *["gateway"] * (len(trial.gateways) - 1)]
+trial.repeat(stutter if STUTTER else lambda: trial.strike(faults, victims), 1)
 time.sleep(int(os.environ.get("SECONDS_OF_LOAD", 90)))
 problems = trial.finish()
 print(*problems[:10], sep="\n")

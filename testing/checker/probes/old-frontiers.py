@@ -1,7 +1,7 @@
 """Subscribers resume from frontiers that are up to a minute old, whose steps the stores keep in files, while nodes fail and views are dropped.
 
 Each commit writes its position into a tenth of the rows, so a frontier says what the view holds. A subscriber's lines must lead from
-its old frontier's rows to each later one's. SEED and SECONDS_OF_LOAD vary the run.
+its old frontier's rows to each later one's. SEED, GATEWAYS and SECONDS_OF_LOAD vary the run.
 """
 
 import hashlib
@@ -36,7 +36,7 @@ def rows_at(position):
 def keep_doing(turn, pause):
     def session():
         try:
-            with cluster.connect(random.choice([1, 2]), connect_timeout=5) as db:
+            with cluster.connect(random.choice(trial.gateways), connect_timeout=5) as db:
                 turn(db)
         except psycopg.Error as error:
             trial.errors[f"{error.sqlstate or 'broken'} {str(error).splitlines()[0][:30]}"] += 1

@@ -1,6 +1,6 @@
 """Random queries of the forms that the planner rewrites, over awkward values, as views under changes and once, against PostgreSQL.
 
-The forms are as-of lookups, joins on ranges, each key's latest row, limits over parents, and joins of many tables.
+The forms are as-of lookups, joins on ranges, each key's latest row, limits over parents, and joins of many tables, of mixed kinds too.
 SEED and SECONDS_OF_LOAD vary the run.
 """
 
@@ -146,6 +146,64 @@ def star():
         FROM {", ".join(f"{table()} {alias}" for alias in aliases)} WHERE {" AND ".join(conditions)}"""
 
 
+def item():
+    name, column = table(), pick(list(COLUMNS))
+    return pick(
+        [
+            *[name] * 4,
+            f"(SELECT * FROM {name} x WHERE {kept('x')})",
+            f"(SELECT DISTINCT ON (k) * FROM {name} ORDER BY k, {column} {direction()}, id)",
+            f"(SELECT * FROM {name} ORDER BY {column} {direction()}, id LIMIT 9)",
+            "(TABLE a.small UNION ALL TABLE a.small)",
+        ]
+    )
+
+
+def guarded(alias):
+    """It divides by zero only if a row that the written order leaves out is tested."""
+    return f"(SELECT * FROM (SELECT * FROM {table()} WHERE k <> 2 OFFSET 0) x WHERE 12 / (k - 2) < 9) {alias}"
+
+
+def tangle():
+    aliases, text = ["t0"], f"{item()} t0"
+    for number in range(1, draw.randint(3, 5)):
+        own, other, (column, bound) = f"t{number}", pick(aliases), pair()
+        one, two = draw.sample([own, other], 2)
+        key = f"{one}.id{pick(['', '', '::bigint', ' + 1', '::numeric'])} = {pick([f'{two}.k', f'{two}.id', f'coalesce({two}.k, 1)'])}"
+        nearest = f"""LATERAL (SELECT * FROM {table()} y WHERE {tied(other, "y")} AND y.{column} {order()} {pick(aliases)}.{bound}
+            ORDER BY y.{column} {direction()}, y.id LIMIT {pick([1, 1, 2])}) {own}"""
+        more = pick(
+            ["true", "true", kept(pick([own, other])), tied(own, pick(aliases)), f"{own}.k {order()} {other}.k"]
+        )
+        kind = pick(["", "", "", "", "LEFT", "RIGHT", "FULL"])
+        text += pick(
+            [
+                *[f" {kind} JOIN {item()} {own} ON {key} AND {more}"] * 5,
+                f" JOIN {guarded(own)} ON {key}",
+                f" {pick(['', 'LEFT'])} JOIN {nearest} ON {more}",
+            ]
+        )
+        aliases.append(own)
+    one, other, maybe = pick(aliases), pick(aliases), pick(["", "NOT"])
+    where = pick(
+        [
+            "true",
+            kept(one),
+            f"{one}.id IS NULL OR {kept(other)}",
+            f"{maybe} EXISTS (SELECT FROM {item()} y WHERE {tied(one, 'y')} AND {pick(['true', tied(other, 'y'), f'y.id <> {other}.id'])})",
+            f"{one}.k {maybe} IN (SELECT {pick(['k', 'id'])} FROM a.small y WHERE {kept('y')})",
+        ]
+    )
+    ids = ", ".join(f"{alias}.id" for alias in aliases)
+    return pick(
+        [
+            f"SELECT count(*), sum(concat_ws('0', {ids}, 1)::numeric) FROM {text} WHERE {where}",
+            f"SELECT {one}.k, count({other}.id) AS n, sum({other}.k), max({pick(aliases)}.i) FROM {text} WHERE {where} GROUP BY 1",
+            f"SELECT {one}.t, {other}.n, {other}.id FROM {text} WHERE {where} ORDER BY {pick(aliases)}.k {direction()}, {ids} LIMIT 6",
+        ]
+    )
+
+
 def write(statement):
     oracle.execute(statement)
     db.execute(statement)
@@ -186,7 +244,7 @@ problems, counts, end = {}, Counter(), time.monotonic() + int(os.environ.get("SE
 while time.monotonic() < end:
     views = {}
     for number in range(60):
-        text = " ".join(pick([as_of, as_of, within, within, latest, latest, top, star])().split())
+        text = " ".join(pick([as_of, as_of, within, within, latest, latest, top, star, *[tangle] * 8])().split())
         compare(text, text)
         if not answer(db, f"CREATE MATERIALIZED VIEW v{number} AS {text}"):
             views[f"v{number}"] = text

@@ -104,6 +104,9 @@ public final class Checker implements Callable<Integer> {
             description = "Start the cluster with the release in this folder, until the fault upgrade.")
     private @Nullable Path release;
 
+    @Option(names = "--next-release", paramLabel = "FOLDER", description = "The release that upgrade/* goes to.")
+    private @Nullable Path nextRelease;
+
     @ArgGroup(exclusive = false, heading = "On several machines, run the same command on each:%n")
     private @Nullable Machines machines;
 
@@ -164,7 +167,8 @@ public final class Checker implements Callable<Integer> {
             LumenLoad lumen = null;
             try (Cluster cluster = startCluster(run.resolve("cluster"));
                     Sinks sinks = new Sinks()) {
-                Stage.Setting setting = new Stage.Setting(cluster, sinks, verdict, run, scale > 0, machines != null);
+                Stage.Setting setting =
+                        new Stage.Setting(cluster, sinks, verdict, run, scale > 0, machines != null, nextRelease);
                 if (cluster.isDirectedHere()) {
                     lumen = direct(programme, setting);
                 } else {

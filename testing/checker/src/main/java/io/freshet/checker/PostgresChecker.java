@@ -92,7 +92,7 @@ public final class PostgresChecker implements Callable<Integer> {
                 check(
                         List.of(carriers, orders, shipments),
                         new PostgresFaults(shipments, carriers, orders),
-                        new Stage.Setting(cluster, new Sinks(), verdict, run, false, false));
+                        new Stage.Setting(cluster, new Sinks(), verdict, run, false, false, null));
             }
             return Checker.summarize(verdict, names);
         }

@@ -44,8 +44,9 @@ public final class Cluster implements AutoCloseable {
     /** The same, with the {@code freshet} in an earlier release's folder, until {@link #useThisBuild}. */
     public static Cluster up(@Nullable Path release, Path folder, List<String> options) throws IOException {
         Cluster cluster = new Cluster(folder, null);
-        cluster.command =
-                release == null ? cluster.thisBuild : release.toAbsolutePath().resolve("freshet");
+        if (release != null) {
+            cluster.useRelease(release);
+        }
         cluster.freshet(List.of("up", "--allow-faults"), options);
         return cluster;
     }
@@ -81,6 +82,10 @@ public final class Cluster implements AutoCloseable {
 
     public void useThisBuild() {
         command = thisBuild;
+    }
+
+    public void useRelease(Path release) {
+        command = release.toAbsolutePath().resolve("freshet");
     }
 
     public boolean isHere(Node node) throws IOException {
@@ -166,14 +171,18 @@ public final class Cluster implements AutoCloseable {
         freshet(List.of("restart"), List.of());
     }
 
+    public void raiseVersion() throws IOException {
+        freshet(List.of("versions", "--raise"), List.of());
+    }
+
     public void backUp(Path backup) throws IOException {
         freshet(List.of("backup", "--to", backup.toString()), List.of());
     }
 
-    /** Begins a backup, and leaves its process to the caller. */
-    public Process beginBackup(Path backup) throws IOException {
-        return new ProcessBuilder(line(List.of("backup", "--to", backup.toString()), List.of()))
-                .redirectErrorStream(true)
+    /** Begins a command, and leaves its process and its errors to the caller. */
+    public Process begin(String... words) throws IOException {
+        return new ProcessBuilder(line(List.of(words), List.of()))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }
 

@@ -106,6 +106,9 @@ public final class Faults {
         }
         all.put("rolling-restart", new Entry(Membership::rollingRestart, 0));
         all.put("upgrade", new Entry(Upgrade::play, 0));
+        for (RollingUpgrade step : RollingUpgrade.values()) {
+            all.put("upgrade/" + nameOf(step), new Entry(step, 0));
+        }
         all.put("backup", new Entry(Restores::backUp, 0));
         all.put("restore-cluster", new Entry(Restores::cluster, 0));
         all.put("replace-voter", new Entry(Scripts::replaceVoter, 35));

@@ -36,9 +36,16 @@ public record Stage(
      * @param scratch a folder for old copies of disks
      * @param hasLumen whether Lumen's tables and views exist
      * @param isByClock whether other machines play along, which can't see how far a client has got
+     * @param nextRelease the folder of the release to upgrade to
      */
     public record Setting(
-            Cluster cluster, Sinks sinks, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
+            Cluster cluster,
+            Sinks sinks,
+            Verdict verdict,
+            Path scratch,
+            boolean hasLumen,
+            boolean isByClock,
+            @Nullable Path nextRelease) {}
 
     public Cluster cluster() {
         return setting.cluster();

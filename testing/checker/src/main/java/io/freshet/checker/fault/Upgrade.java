@@ -56,7 +56,7 @@ final class Upgrade {
     }
 
     /** The name of the file that gives a folder's format. */
-    private static String stampOf(Node node) {
+    static String stampOf(Node node) {
         return Folders.children(node.folder().toFile()).stream()
                 .map(File::getName)
                 .filter(name -> name.startsWith("format-"))

@@ -152,7 +152,7 @@ final class Spills {
 
     /** Stops a backup once it has written some of the table, as a slow disk would. */
     private static Process holdBackup(Scene scene, Path backup) throws IOException {
-        Process process = scene.cluster.beginBackup(backup);
+        Process process = scene.cluster.begin("backup", "--to", backup.toString());
         scene.afterwards(process::destroyForcibly);
         while (Folders.files(backup).stream()
                 .noneMatch(file -> file.getName().startsWith(SOURCE) && file.length() > 20_000)) {
