@@ -23,11 +23,23 @@ To make the commit wait for the release would have cost every such commit a trip
 A read of a table gave up once its source had been in no moment for 5 s, though the manual and P23 say that it waits under `freshet.min_frontier`.
 It now does, unless the source has stopped for an operator. The output of the original failure is lost, so this is its likely cause, and not a proved one.
 
-## An empty file that was missing after a loss of power
+## A checkpoint's file that was damaged after a loss of power
 
-In one later run of `power-loss-after-a-spill-loses-the-source`, on ext4 without a journal, one voter found a checkpoint's empty `.log` damaged or missing,
-though it and its folder are synced. No row was lost. The node's log was not kept, and the failure has not been reproduced.
-A checkpoint now opens without a file that its manifest knows to be empty.
+In one run of `power-loss-after-a-spill-loses-the-source`, on ext4 without a journal, a voter called a checkpoint's empty `.log` damaged or missing,
+though it and its folder are synced. No row was lost, and the node's log was not kept. These trials followed, all on that file system.
 
-Why it was missing is not known. The kernel may skip an inode that it has begun to write back. But that file sorts early, so it may also be the first to be missed of a
-checkpoint whose other files are gone too, harmlessly if that was just replaced. The script looks only for a missing `.log`, so it would not show this now, unless rows were lost.
+| trial | cuts | result |
+| --- | --- | --- |
+| The script, printing every complaint of every node | 10 | One replica found a table's file damaged or missing, and every row was still there. So it is not only empty files. |
+| The script, comparing each saved file before the cut and after `e2fsck` | 36 | Four empty files had other contents, presumably their inodes' last. No node complained, so they were of unfinished checkpoints. Nothing else differed. |
+| A model in Python of the same links, renames and syncs, with 500 files | 43 | Nothing was lost. |
+| The model with new folders for each cut, to meet [a known harm of `e2fsck`](bugs/commands-never-synced-their-files.md) | 33 | Nothing was lost. |
+
+**The cause of the replica's damage is still unknown.** The manual asks for a file system with a journal, and no damage has been seen on one. Three things changed.
+
+- An empty file is now made from the manifest, whatever the disk has under its name.
+- A member that was asked for a checkpoint which it had replaced logged the same complaint, of that checkpoint's first file, which is often the `.log`.
+  That fits the first failure too. It now only refuses.
+- `power-loss-under-load`, which has a journal, now fails if any voter or replica of a source makes that complaint of any file.
+
+A third model seemed to lose hundreds of files. Its six copies were sharing their lists of what had been synced, so it shows nothing.
