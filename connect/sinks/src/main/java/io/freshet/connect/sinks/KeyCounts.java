@@ -14,6 +14,8 @@ import java.util.function.Consumer;
 /** How many of a view's rows have each key. It spills to disk. */
 final class KeyCounts implements MapOwner {
     private static final int MAX_DESCRIPTION_LENGTH = 300;
+    private static final int PREFETCHED = 32;
+    private static final int COUNT_BYTES = 2;
 
     private final SpillingMap countMap = new SpillingMap();
     private final RowMultiset counts = new RowMultiset(countMap);
@@ -26,15 +28,38 @@ final class KeyCounts implements MapOwner {
         this.keyOf = new RowKeys(target);
     }
 
+    /** Makes room for the keys of so many batches like this one, as far as they fit. */
+    void expect(RowBatch first, int batches, long roomBytes) {
+        long keys = 0;
+        long bytes = 0;
+        for (RowBatch.Cursor entry = first.cursor(); entry.next(); keys++) {
+            bytes += keyOf.key(entry).length() + COUNT_BYTES;
+        }
+        countMap.reserve(keys * batches, bytes * batches, roomBytes);
+    }
+
     void add(RowBatch changes) {
-        for (RowBatch.Cursor entry = changes.cursor(); entry.next(); ) {
-            Slice key = keyOf.key(entry);
-            long count = counts.add(key, entry.diff());
-            if (count > 1) {
-                repeated.put(key, Slice.of(entry));
-            } else if (count - entry.diff() > 1) {
-                repeated.remove(key);
+        long[] places = new long[PREFETCHED];
+        RowBatch.Cursor ahead = changes.cursor();
+        RowBatch.Cursor entry = changes.cursor();
+        for (int found = PREFETCHED; found == PREFETCHED; ) {
+            for (found = 0; found < PREFETCHED && ahead.next(); found++) {
+                places[found] = keyOf.key(ahead).place();
             }
+            counts.prefetch(places, found);
+            for (int i = 0; i < found && entry.next(); i++) {
+                add(places[i], entry);
+            }
+        }
+    }
+
+    private void add(long place, RowBatch.Cursor entry) {
+        Slice key = keyOf.key(entry);
+        long count = counts.add(place, key, entry.diff());
+        if (count > 1) {
+            repeated.put(key, Slice.of(entry));
+        } else if (count - entry.diff() > 1) {
+            repeated.remove(key);
         }
     }
 

@@ -8,12 +8,9 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.bound.Bound;
-import java.time.Duration;
 
 /** Settles with its target what a statement makes of a sink. Its methods block, and refuse with a {@link SqlException}. */
 public record SinkAdmin(Env env, Targets targets) {
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
-
     /** A new sink. It is stopped if another cluster writes its target, as when an export is run on a copy. */
     public SinkDef create(Bound.CreateSink create, Catalog catalog) {
         SinkStatement.Create statement = create.statement();
@@ -54,8 +51,7 @@ public record SinkAdmin(Env env, Targets targets) {
     }
 
     private Target.Inspection inspect(SinkDef sink, ViewDef view) {
-        Target target = targets.open(sink.destination(), SinkColumns.of(sink, view), PATIENCE);
-        try {
+        try (Target target = targets.open(sink.destination(), SinkColumns.of(sink, view), SinkEnv.PATIENCE)) {
             return target.prepare();
         } catch (TargetException e) {
             throw new SqlException(
@@ -63,8 +59,6 @@ public record SinkAdmin(Env env, Targets targets) {
                             ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
                             : SqlState.CONNECTION_FAILURE,
                     "cannot write " + sink.destination() + ": " + e.reason());
-        } finally {
-            target.close();
         }
     }
 }

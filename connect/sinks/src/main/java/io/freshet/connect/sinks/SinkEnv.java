@@ -1,5 +1,8 @@
 package io.freshet.connect.sinks;
 
+import io.freshet.plan.SinkDef;
+import io.freshet.plan.ViewDef;
+import java.time.Duration;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -22,6 +25,28 @@ public record SinkEnv(
         UnaryOperator<Frontier> shown,
         long pieceBytes) {
     public static final long USUAL_PIECE_BYTES = 4 << 20;
+
+    /** How long a target may stay silent, until it has proved to be slow. */
+    static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** What is worth one try, and whose failure costs only time or room. */
+    @FunctionalInterface
+    interface Errand {
+        void run(Target target) throws TargetException;
+    }
+
+    /** Runs it off the loop, on a connection of its own. */
+    void tryOnce(SinkDef sink, ViewDef view, Errand errand) {
+        loop.offload(
+                () -> {
+                    try (Target target = targets.open(sink.destination(), SinkColumns.of(sink, view), PATIENCE)) {
+                        errand.run(target);
+                    } catch (TargetException | RuntimeException _) {
+                        // The target's next holder meets the same trouble, and reports it.
+                    }
+                },
+                () -> {});
+    }
 
     ViewVersion versionAt(Moment moment) {
         return new ViewVersion(shown.apply(moment.frontier()), moment.seq());

@@ -1,5 +1,10 @@
 package io.freshet.connect.sinks;
 
+import java.util.ArrayList;
+import io.freshet.plan.ViewDef;
+import java.util.Set;
+import java.util.Optional;
+import java.util.HashSet;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SinkDef;
@@ -16,15 +21,18 @@ import java.util.concurrent.Future;
 public final class SinkHost {
     private static final Duration RENEWAL_PERIOD = Duration.ofMillis(100);
     private static final Duration STANDBY_PERIOD = Duration.ofSeconds(3);
+    private static final Duration STORES_PAUSE = Duration.ofSeconds(1);
     /** Of a gateway's memory for maps, the sinks' pending changes and counts of keys get this share. */
     private static final int MEMORY_SHARE = 4;
 
     private final SinkEnv env;
     private final Storage storage;
     private final Map<Long, SinkJob> jobs = new LinkedHashMap<>();
+    private final Set<Class<? extends SinkDef.Destination>> rehearsed = new HashSet<>();
     private Map<Long, Long> tokens = Map.of();
-    private List<Future<?>> standbyQuestions = List.of();
+    private final List<Future<?>> standbyQuestions = new ArrayList<>();
     private boolean isRenewing;
+    private boolean isAskingStores;
 
     private SinkHost(SinkEnv env) {
         this.env = env;
@@ -43,6 +51,9 @@ public final class SinkHost {
     private void tick() {
         reconcile();
         jobs.values().forEach(SinkJob::tick);
+        if (!isAskingStores && jobs.values().stream().anyMatch(job -> starvedOf(job).isPresent())) {
+            askStores();
+        }
         if (!isRenewing && !env.controller().catalog().sinks().isEmpty()) {
             isRenewing = true;
             var _ = env.controller()
@@ -55,24 +66,58 @@ public final class SinkHost {
         }
     }
 
-    /** Keeps the other sinks' views mirrored, so that a takeover needn't fetch one first. */
+    /** Its view, if that goes on elsewhere for all that the controller knows. */
+    private Optional<ViewDef> starvedOf(SinkJob job) {
+        return env.controller()
+                .catalog()
+                .viewOfRelation(job.sink().relation())
+                .filter(view -> job.isStarved() && env.controller().waitingFor(view.id()) == null);
+    }
+
+    private void askStores() {
+        isAskingStores = true;
+        var _ = env.mirror().statuses().thenAccept(answered -> env.loop().execute(() -> {
+            env.loop().schedule(STORES_PAUSE, () -> isAskingStores = false);
+            for (SinkJob job : jobs.values()) {
+                if (starvedOf(job).filter(view -> !answered.containsKey(view.id())).isPresent()) {
+                    job.onStoreSilent();
+                }
+            }
+        }));
+    }
+
+    /** Keeps the other sinks' views mirrored and their targets' libraries loaded, so that a takeover waits for neither. */
     private void standBy() {
         standbyQuestions.forEach(question -> question.cancel(false));
+        standbyQuestions.clear();
         Catalog catalog = env.controller().catalog();
-        standbyQuestions = catalog.sinks().stream()
-                .filter(sink -> !sink.isStopped() && !jobs.containsKey(sink.id()))
-                .flatMap(sink -> catalog.viewOfRelation(sink.relation()).stream())
-                .<Future<?>>map(view -> env.mirror().explain(view, Exprs.TRUE, Wanted.ALL))
-                .toList();
+        for (SinkDef sink : catalog.sinks()) {
+            ViewDef view = catalog.viewOfRelation(sink.relation()).orElse(null);
+            if (view != null && !sink.isStopped() && !jobs.containsKey(sink.id())) {
+                standbyQuestions.add(env.mirror().explain(view, Exprs.TRUE, Wanted.ALL));
+                if (env.controller().isCatalogConfirmed() && rehearsed.add(sink.destination().getClass())) {
+                    env.tryOnce(sink, view, Target::rehearse);
+                }
+            }
+        }
     }
 
     private void reconcile() {
         Catalog catalog = env.controller().catalog();
         for (SinkJob job : List.copyOf(jobs.values())) {
             long id = job.sink().id();
-            if (!Objects.equals(tokens.get(id), job.token()) || !job.isWanted()) {
+            if (!job.isWanted()) {
+                jobs.remove(id);
+                job.abandon();
+            } else if (!Objects.equals(tokens.get(id), job.token())) {
                 jobs.remove(id);
                 job.close();
+                // The lease may have ended for a change of the catalog that has yet to arrive.
+                var _ = env.controller().refreshCatalog().thenRun(() -> env.loop().execute(() -> {
+                    if (!job.isWanted()) {
+                        job.abandon();
+                    }
+                }));
             }
         }
         for (SinkDef sink : catalog.sinks()) {

@@ -23,9 +23,9 @@ final class SinkJob {
     private static final long FIRST_PAUSE_MILLIS = 50;
     private static final long LONGEST_PAUSE_MILLIS = 1000;
     private static final long LONGEST_PAUSE_AFTER_LOAD_MILLIS = 30_000;
-    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(10);
     private static final Duration LONGEST_PATIENCE = Duration.ofMinutes(10);
     private static final long CUT_OFF_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long STARVED_NANOS = Duration.ofSeconds(2).toNanos();
     private static final String CLAIMING = "its target to answer";
 
     private final SinkEnv env;
@@ -37,10 +37,16 @@ final class SinkJob {
     private @Nullable Moment shown;
     private @Nullable String failure;
     private @Nullable Long unclaimedSince;
-    private Duration patience = FIRST_PATIENCE;
+    private Duration patience = SinkEnv.PATIENCE;
     private long pauseMillis;
     private long openedAt;
     private boolean isCutOff;
+    /** When it last came to a later moment, or had a reason of its own not to. */
+    private long fedAt;
+
+    private boolean isCutOffFromView;
+    /** The view of which the target may have a part staged. */
+    private @Nullable ViewDef loading;
     /** Whether the last failure was of a claim, and so is over when one succeeds. */
     private boolean failedUnclaimed;
     /** Once a key has been repeated the sink counts keys itself, so that it needn't try the target until that is mended. */
@@ -54,6 +60,7 @@ final class SinkJob {
         this.storage = storage;
         this.sink = sink;
         this.holder = Holder.of(env.loop().config(), sink, token);
+        this.fedAt = env.loop().nanoTime();
         open();
     }
 
@@ -78,12 +85,33 @@ final class SinkJob {
                 env.loop().self().name(),
                 shown,
                 reason != null ? reason : failure == null && unclaimedSince != null ? CLAIMING : failure,
-                isCutOff);
+                isCutOff || isCutOffFromView);
     }
 
     void tick() {
         if (session != null) {
             session.advance();
+        }
+        if (status().waitingFor() != null) {
+            onFed();
+        }
+    }
+
+    /** Whether it has long had no news of its view, for no reason that it knows. */
+    boolean isStarved() {
+        return env.loop().nanoTime() - fedAt > STARVED_NANOS;
+    }
+
+    /** The view's store doesn't answer this gateway, though the controller finds nothing wrong with it. */
+    void onStoreSilent() {
+        isCutOffFromView = isStarved();
+    }
+
+    /** The sink has been dropped or stopped, so no successor will go on with its load. */
+    void abandon() {
+        close();
+        if (loading != null) {
+            env.tryOnce(sink, loading, target -> target.abandonLoad(holder));
         }
     }
 
@@ -110,12 +138,20 @@ final class SinkJob {
                 found.enforcesKey() && !countsKeys);
     }
 
+    void onLoadBegun(ViewDef view) {
+        loading = view;
+    }
+
     void onLoaded(boolean isPublished) {
+        loading = isPublished ? null : loading;
         distrustsStaged = false;
         distrustsShown &= !isPublished;
     }
 
     void onCurrent(Moment moment) {
+        if (shown == null || moment.seq() > shown.seq()) {
+            onFed();
+        }
         shown = moment;
         failure = null;
         pauseMillis = 0;
@@ -180,6 +216,11 @@ final class SinkJob {
         isCutOff = unclaimedSince != null && now - unclaimedSince > CUT_OFF_NANOS;
         report(describe(reason.kind()) + ": " + Confidential.mark(reason.reason()));
         reopen(leastPauseMillis);
+    }
+
+    private void onFed() {
+        fedAt = env.loop().nanoTime();
+        isCutOffFromView = false;
     }
 
     private static String describe(TargetException.Kind kind) {

@@ -127,6 +127,7 @@ final class SinkSession implements ViewIntake.Listener {
         if (!needsOtherContents) {
 
             load = new SinkLoad(rows, env.versionAt(moment), columns, inherited, env.pieceBytes());
+            job.onLoadBegun(view);
             advance();
         }
     }
@@ -151,6 +152,7 @@ final class SinkSession implements ViewIntake.Listener {
         inherited = found.staged();
         intake = new ViewIntake(env, storage, view, target, countsKeys, this);
         if (inherited != null) {
+            job.onLoadBegun(view);
             intake.resume(inherited.version(), true);
         } else if (found.shown() != null) {
             stored = found.shown();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One connection to where a sink writes. Calls block, and come one at a time. Each that writes stores the sink's progress in the same
  * transaction, and fails if anybody has claimed the target since this connection did. After a failure it is only closed.
  */
-public interface Target {
+public interface Target extends AutoCloseable {
     /**
      * What a statement learns of a target.
      *
@@ -38,6 +38,12 @@ public interface Target {
     /** Checks that the target can take the view, and makes it if it is missing. It refuses one that holds data which no sink wrote. */
     Inspection prepare() throws TargetException;
 
+    /** Connects, and changes nothing. It loads the code that a claim will need. */
+    void rehearse() throws TargetException;
+
+    /** Throws away the load that this holder had begun, unless somebody has claimed the target since. It needs no claim. */
+    void abandonLoad(Holder holder) throws TargetException;
+
     /** Fences every earlier connection, and ends its transaction. */
     Claim claim(Holder holder) throws TargetException;
 
@@ -57,5 +63,6 @@ public interface Target {
     RowBuilder addKey(RowReader row, RowBuilder out);
 
     /** Any thread may call it, even during another call, which then fails. */
+    @Override
     void close();
 }

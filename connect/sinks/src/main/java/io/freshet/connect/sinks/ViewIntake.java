@@ -249,6 +249,9 @@ final class ViewIntake implements MapOwner {
             }
             reader.accept(batch);
             if (counts != null) {
+                if (next == 0 && batches.size() > 1) {
+                    counts.expect(batch, batches.size(), storage.roomBytes());
+                }
                 counts.add(batch);
             }
             storage.noteWritten(2L * batch.byteSize());

@@ -76,7 +76,6 @@ final class KafkaClients {
         return new TopicAdmin(opened, reader, topic.name(), patience);
     }
 
-    /** Fences every earlier producer of the topic, and ends its transaction. */
     Producer<byte[], byte[]> openProducer() throws TargetException {
         Map<String, Object> settings = settings();
         settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "freshet-" + topic.name());
@@ -90,7 +89,6 @@ final class KafkaClients {
         Producer<byte[], byte[]> opened =
                 new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         producer = opened;
-        opened.initTransactions();
         return opened;
     }
 

@@ -77,6 +77,18 @@ public final class KafkaTarget implements Target {
     }
 
     @Override
+    public void rehearse() throws TargetException {
+        var _ = clients.use(() -> {
+            var _ = clients.openAdmin().readProgress(false);
+            return clients.openProducer();
+        });
+    }
+
+    /** Its pieces are records like any other, and the progress says that they are not all. */
+    @Override
+    public void abandonLoad(Holder holder) {}
+
+    @Override
     public Claim claim(Holder holder) throws TargetException {
         return clients.use(() -> {
             TopicAdmin admin = clients.openAdmin();
@@ -87,6 +99,8 @@ public final class KafkaTarget implements Target {
                 return new Outranked(last.holder());
             }
             Producer<byte[], byte[]> producer = clients.openProducer();
+            // This fences every earlier producer of the topic, and ends its transaction.
+            producer.initTransactions();
             last = inspect(admin, topic, true);
             if (last != null && last.holder().outranks(holder)) {
                 return new Outranked(last.holder());

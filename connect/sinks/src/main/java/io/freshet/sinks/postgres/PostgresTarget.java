@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One connection to a sink's table. */
 public final class PostgresTarget implements Target {
     private static final int MAX_NAME_BYTES = 63;
+    private static final String SESSION_NAME = "freshet sink";
     /** A statement over a whole load gets another second for each so many bytes. */
     private static final long SLOWEST_BYTES_A_SECOND = 1 << 20;
     /** An advisory lock for making tables, since two sinks may start at once. */
@@ -102,7 +103,7 @@ public final class PostgresTarget implements Target {
     @Override
     public Inspection prepare() throws TargetException {
         return attempt(() -> {
-            Opened opened = open("freshet sink");
+            Opened opened = open(SESSION_NAME);
             return new Inspection(
                     new SinkDef.Table(destination.server(), opened.table().schema(), destination.name()),
                     opened.progress().read().map(ProgressRow.Contents::holder).orElse(null));
@@ -110,16 +111,29 @@ public final class PostgresTarget implements Target {
     }
 
     @Override
+    public void rehearse() throws TargetException {
+        var _ = attempt(() -> TargetTable.schemaOf(destination, connect(SESSION_NAME)));
+    }
+
+    @Override
+    public void abandonLoad(Holder holder) throws TargetException {
+        var _ = attempt(() -> {
+            TargetConnection open = connect(sessionNameOf(holder));
+            endSessionsUpTo(holder, open);
+            String schema = TargetTable.schemaOf(destination, open);
+            if (holder.equals(new ProgressRow(open, schema, destination.name()).lock().holder())) {
+                StagingTable.dropThatOf(schema, destination.name(), open);
+                open.commit();
+            }
+            return true;
+        });
+    }
+
+    @Override
     public Claim claim(Holder holder) throws TargetException {
         return attempt(() -> {
-            // Sessions' names sort as their holders rank.
-            String prefix = "freshet sink %016x "
-                    .formatted(Hashing.hash(destination.quoted().getBytes(UTF_8)));
-            String name = prefix + "%016x %016x".formatted(holder.epoch(), holder.token());
-            Opened opened = open(name);
-            var _ = opened.connection().query("""
-                    SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND usename = session_user
-                    AND datname = current_database() AND application_name COLLATE "C" BETWEEN ? AND ?""", _ -> true, prefix, name);
+            Opened opened = open(sessionNameOf(holder));
+            endSessionsUpTo(holder, opened.connection());
             ProgressRow.Contents found = opened.progress().lock();
             Holder last = found.holder();
             if (last != null && last.outranks(holder)) {
@@ -215,12 +229,32 @@ public final class PostgresTarget implements Target {
         }
     }
 
-    private Opened open(String sessionName) throws SQLException, TargetException {
+    private String sessionPrefix() {
+        return SESSION_NAME + " %016x ".formatted(Hashing.hash(destination.quoted().getBytes(UTF_8)));
+    }
+
+    /** Sessions' names sort as their holders rank. */
+    private String sessionNameOf(Holder holder) {
+        return sessionPrefix() + "%016x %016x".formatted(holder.epoch(), holder.token());
+    }
+
+    private void endSessionsUpTo(Holder holder, TargetConnection open) throws SQLException {
+        var _ = open.query("""
+                SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND usename = session_user
+                AND datname = current_database() AND application_name COLLATE "C" BETWEEN ? AND ?""", _ -> true, sessionPrefix(), sessionNameOf(holder));
+    }
+
+    private TargetConnection connect(String sessionName) throws SQLException {
         TargetConnection open = new TargetConnection(destination.server(), config, sessionName, patience);
         connection = open;
         if (isClosed) {
             open.close(false);
         }
+        return open;
+    }
+
+    private Opened open(String sessionName) throws SQLException, TargetException {
+        TargetConnection open = connect(sessionName);
         String schema = TargetTable.schemaOf(destination, open);
         String quoted = TargetTable.quoted(schema, destination.name());
         ProgressRow progress = new ProgressRow(open, schema, destination.name());

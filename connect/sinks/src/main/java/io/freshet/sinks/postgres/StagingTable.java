@@ -27,9 +27,15 @@ final class StagingTable {
     StagingTable(TargetConnection connection, TargetTable table) {
         this.connection = connection;
         this.table = table;
-        this.name = TargetTable.quoted(
-                table.schema(),
-                "freshet_stage_%016x".formatted(Hashing.hash(table.name().getBytes(UTF_8))));
+        this.name = nameFor(table.schema(), table.name());
+    }
+
+    static void dropThatOf(String schema, String table, TargetConnection connection) throws SQLException {
+        connection.execute("DROP TABLE IF EXISTS " + nameFor(schema, table));
+    }
+
+    private static String nameFor(String schema, String table) {
+        return TargetTable.quoted(schema, "freshet_stage_%016x".formatted(Hashing.hash(table.getBytes(UTF_8))));
     }
 
     boolean hasRows(long count) throws SQLException {
@@ -56,7 +62,7 @@ final class StagingTable {
     }
 
     void drop() throws SQLException {
-        connection.execute("DROP TABLE IF EXISTS " + name);
+        dropThatOf(table.schema(), table.name(), connection);
     }
 
     void add(List<RowBatch> rows, SinkColumns view) throws SQLException {

@@ -86,6 +86,17 @@ final class ModelTarget {
         }
 
         @Override
+        public void rehearse() {}
+
+        @Override
+        public void abandonLoad(Holder holder) throws TargetException {
+            State last = commits.getLast();
+            if (holder.equals(last.holder())) {
+                store(new State(holder, ++stamps, last.shown(), last.rows(), null, List.of()));
+            }
+        }
+
+        @Override
         public Claim claim(Holder holder) throws TargetException {
             mayFail();
             State last = commits.getLast();

@@ -95,6 +95,23 @@ class SinksSimulationTest {
     }
 
     @Test
+    void aSinkLeavesAGatewayThatCannotReachItsView() {
+        start(new Scenario(3));
+        SinkDef sink = judgedSink(ViewKind.COPY, false, "id");
+        sim.runFor(Duration.ofSeconds(3));
+        String holder = statusOf(sink).holder();
+        sim.network().cut((from, to) -> List.of(from, to).contains(holder) && !(from + to).contains("controller"));
+        sim.runFor(Duration.ofSeconds(1));
+        ModelTarget model = models.get(sink.name());
+        Map<List<Long>, Long> before = model.rows();
+        sim.runUntil(() -> !model.rows().equals(before), Duration.ofSeconds(4));
+        assertThat(statusOf(sink).holder()).isNotEqualTo(holder);
+        sim.network().heal();
+        scenario.check();
+        awaitCurrentOrHeld(sink);
+    }
+
+    @Test
     void aNewLeaderOfTheControllerKeepsTheLeases() {
         start(new Scenario(3));
         SinkDef sink = judgedSink(ViewKind.COPY, true, "id");

@@ -218,6 +218,21 @@ class PostgresSinkTest {
     }
 
     @Test
+    void aSinkThatIsDroppedDuringItsLoadLeavesNothingStaged() throws Exception {
+        trial.createView("halfway", 10);
+        target("CREATE SCHEMA apart", "CREATE TABLE apart.halfway (k int PRIMARY KEY, v text)");
+        String staged = "SELECT count(*) FROM pg_tables WHERE schemaname = 'apart' AND tablename LIKE 'freshet_stage%'";
+        try (Connection lock = server.connect()) {
+            lock.setAutoCommit(false);
+            lock.createStatement().execute("LOCK apart.halfway IN SHARE MODE");
+            trial.sql(sink("halfway", "halfway", "apart.halfway", "k"));
+            eventually(() -> assertThat(target(staged)).containsExactly("1"));
+            trial.sql("DROP SINK halfway");
+            eventually(() -> assertThat(target(staged)).containsExactly("0"));
+        }
+    }
+
+    @Test
     void followsItsViewAndKeepsItFromBeingDropped() throws Exception {
         createSink("moving", 10);
         audit("moving");
