@@ -37,3 +37,22 @@ remove_unused_builds() {
     grep -qsFf <(echo "$old/") /proc/[0-9]*/cmdline || rm -rf "$old"
   done
 }
+
+# Sets FRESHET_KAFKA_CLASSPATH to a broker's jars.
+need_kafka() {
+  [[ -z ${FRESHET_KAFKA_CLASSPATH:-} ]] || return 0
+  need_jdk
+  need_build
+  locked build find_broker
+  FRESHET_KAFKA_CLASSPATH=$(<"$lib/broker-classpath")
+  export FRESHET_KAFKA_CLASSPATH
+}
+
+# A broker's jars are among the sinks' test dependencies, and in no build.
+find_broker() {
+  [[ -s $lib/broker-classpath ]] && return
+  need_maven
+  mvn --batch-mode --quiet --file "$root/pom.xml" --projects connect/sinks --also-make \
+    test-compile dependency:build-classpath -DexcludeGroupIds=io.freshet -Dmdep.outputFile=target/broker-classpath &&
+    cp "$root/connect/sinks/target/broker-classpath" "$lib"
+}

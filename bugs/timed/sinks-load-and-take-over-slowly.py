@@ -2,7 +2,7 @@
 
 Steps: sink a view of 5 million rows (ROWS) into PostgreSQL, and time CREATE SINK until the table shows them. Beside it, time psql's COPY of
 the same rows, in the key's order, into a table with the same key, and into one with no index. Then kill the holder, and later pause
-one, and time a commit made just afterwards until the sink is current. If KAFKA names brokers, do the same with a topic.
+one, and time a commit made just afterwards until the sink is current. Do the same with a topic.
 Expected: the load within twice the COPY into the keyed table, and each takeover within 5 s.
 """
 
@@ -11,6 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from brokers import Brokers
 from harness import SCRATCH, Cluster, Postgres, until, verdict
 
 ROWS = int(os.environ.get("ROWS", 5_000_000))
@@ -49,8 +50,7 @@ def await_current(connection):
 
 
 sinks = {"table": f"POSTGRES (url '{pg.url}', table 'v', key (id))"}
-if brokers := os.environ.get("KAFKA"):
-    sinks["topic"] = f"KAFKA (brokers '{brokers}', topic 'v{time.time_ns()}', key (id))"
+sinks["topic"] = f"KAFKA (brokers '{Brokers().plain}', topic 'v', key (id))"
 for kind, into in sinks.items():
     db, began = cluster.connect(), time.monotonic()
     db.execute(f"CREATE SINK s FROM v INTO {into}")

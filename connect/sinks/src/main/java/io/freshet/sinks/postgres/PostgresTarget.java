@@ -182,6 +182,8 @@ public final class PostgresTarget implements Target {
     @Override
     public void stage(List<RowBatch> rows, boolean isFirst, Staged progress) throws TargetException {
         transact(opened -> {
+            // A crash empties the staging table in any case.
+            opened.connection().execute("SET LOCAL synchronous_commit = off");
             opened.progress().stage(progress);
             if (isFirst) {
                 opened.staging().create();

@@ -19,6 +19,10 @@ import org.postgresql.copy.CopyIn;
 final class StagingTable {
     /** Enough to keep one server process busy. */
     private static final int ENCODING_THREADS = 4;
+    /** With the server's default, an index is built by only two processes, and on disk. */
+    private static final String SORT_MEMORY = """
+            SELECT set_config('maintenance_work_mem', '256MB', true)
+            WHERE pg_size_bytes(current_setting('maintenance_work_mem')) < pg_size_bytes('256MB')""";
 
     private final TargetConnection connection;
     private final TargetTable table;
@@ -108,7 +112,7 @@ final class StagingTable {
             connection.execute(insert);
         }
         if (!table.isIndexed()) {
-            connection.execute(table.indexDefinition());
+            connection.execute(SORT_MEMORY + "; " + table.indexDefinition());
         }
         drop();
     }

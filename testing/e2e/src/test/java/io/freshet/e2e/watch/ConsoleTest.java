@@ -1,5 +1,6 @@
 package io.freshet.e2e.watch;
 
+import io.freshet.servers.PostgresServer;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +106,22 @@ class ConsoleTest {
                 .hasValueSatisfying(policy -> assertThat(policy)
                         .contains("default-src 'none'", "trusted-types 'none'")
                         .doesNotContain("unsafe"));
+    }
+
+    @Test
+    void showsASinkAndWhatItWaitsFor() {
+        try (Page page = browser.open(site.consoleUrl());
+                PostgresServer server = PostgresServer.start()) {
+            run("CREATE SINK con_sink FROM con_all INTO POSTGRES (url '" + server.url("postgres")
+                    + "', table '<img>', key (id))");
+            Locator sink = page.locator("#sinks .line:has-text('con_sink')");
+            assertThat(sink).containsText(Pattern.compile("con_all.*\\d.*gateway-\\d.*<img>"));
+            assertThat(sink).isVisible();
+            server.stop("immediate");
+            assertThat(sink.locator(".toned.bad")).containsText("its target");
+        } finally {
+            run("DROP SINK IF EXISTS con_sink");
+        }
     }
 
     @Test
