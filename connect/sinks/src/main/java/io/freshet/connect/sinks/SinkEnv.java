@@ -1,13 +1,13 @@
 package io.freshet.connect.sinks;
 
-import io.freshet.plan.SinkDef;
-import io.freshet.plan.ViewDef;
-import java.time.Duration;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Mirror;
+import io.freshet.plan.SinkDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 
 /**

@@ -1,20 +1,20 @@
 package io.freshet.connect.sinks;
 
-import java.util.ArrayList;
-import io.freshet.plan.ViewDef;
-import java.util.Set;
-import java.util.Optional;
-import java.util.HashSet;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SinkDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.storage.Storage;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 
 /** Runs the sinks that the controller leases to this gateway. While that is out of reach they run on, until a successor fences them. */
@@ -51,7 +51,8 @@ public final class SinkHost {
     private void tick() {
         reconcile();
         jobs.values().forEach(SinkJob::tick);
-        if (!isAskingStores && jobs.values().stream().anyMatch(job -> starvedOf(job).isPresent())) {
+        if (!isAskingStores
+                && jobs.values().stream().anyMatch(job -> starvedOf(job).isPresent())) {
             askStores();
         }
         if (!isRenewing && !env.controller().catalog().sinks().isEmpty()) {
@@ -76,14 +77,18 @@ public final class SinkHost {
 
     private void askStores() {
         isAskingStores = true;
-        var _ = env.mirror().statuses().thenAccept(answered -> env.loop().execute(() -> {
-            env.loop().schedule(STORES_PAUSE, () -> isAskingStores = false);
-            for (SinkJob job : jobs.values()) {
-                if (starvedOf(job).filter(view -> !answered.containsKey(view.id())).isPresent()) {
-                    job.onStoreSilent();
-                }
-            }
-        }));
+        var _ = env.mirror()
+                .statuses()
+                .thenAccept(answered -> env.loop().execute(() -> {
+                    env.loop().schedule(STORES_PAUSE, () -> isAskingStores = false);
+                    for (SinkJob job : jobs.values()) {
+                        if (starvedOf(job)
+                                .filter(view -> !answered.containsKey(view.id()))
+                                .isPresent()) {
+                            job.onStoreSilent();
+                        }
+                    }
+                }));
     }
 
     /** Keeps the other sinks' views mirrored and their targets' libraries loaded, so that a takeover waits for neither. */
@@ -95,7 +100,8 @@ public final class SinkHost {
             ViewDef view = catalog.viewOfRelation(sink.relation()).orElse(null);
             if (view != null && !sink.isStopped() && !jobs.containsKey(sink.id())) {
                 standbyQuestions.add(env.mirror().explain(view, Exprs.TRUE, Wanted.ALL));
-                if (env.controller().isCatalogConfirmed() && rehearsed.add(sink.destination().getClass())) {
+                if (env.controller().isCatalogConfirmed()
+                        && rehearsed.add(sink.destination().getClass())) {
                     env.tryOnce(sink, view, Target::rehearse);
                 }
             }
@@ -113,11 +119,13 @@ public final class SinkHost {
                 jobs.remove(id);
                 job.close();
                 // The lease may have ended for a change of the catalog that has yet to arrive.
-                var _ = env.controller().refreshCatalog().thenRun(() -> env.loop().execute(() -> {
-                    if (!job.isWanted()) {
-                        job.abandon();
-                    }
-                }));
+                var _ = env.controller()
+                        .refreshCatalog()
+                        .thenRun(() -> env.loop().execute(() -> {
+                            if (!job.isWanted()) {
+                                job.abandon();
+                            }
+                        }));
             }
         }
         for (SinkDef sink : catalog.sinks()) {

@@ -21,6 +21,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -148,6 +149,12 @@ final class KafkaClients {
             default -> Kind.REFUSED;
         };
         Throwable cause = thrown.getCause();
+        if (thrown instanceof SslAuthenticationException && cause != null) {
+            return new TargetException(
+                    kind,
+                    "the SSL handshake failed, so check \"sslmode\" and \"sslrootcert\": "
+                            + failure(cause).getMessage());
+        }
         return kind == Kind.REFUSED && cause != null
                 ? failure(cause)
                 : new TargetException(kind, thrown.getClass().getSimpleName() + ": " + thrown.getMessage());

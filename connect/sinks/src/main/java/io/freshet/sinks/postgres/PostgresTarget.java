@@ -121,7 +121,8 @@ public final class PostgresTarget implements Target {
             TargetConnection open = connect(sessionNameOf(holder));
             endSessionsUpTo(holder, open);
             String schema = TargetTable.schemaOf(destination, open);
-            if (holder.equals(new ProgressRow(open, schema, destination.name()).lock().holder())) {
+            if (holder.equals(
+                    new ProgressRow(open, schema, destination.name()).lock().holder())) {
                 StagingTable.dropThatOf(schema, destination.name(), open);
                 open.commit();
             }
@@ -232,7 +233,8 @@ public final class PostgresTarget implements Target {
     }
 
     private String sessionPrefix() {
-        return SESSION_NAME + " %016x ".formatted(Hashing.hash(destination.quoted().getBytes(UTF_8)));
+        return SESSION_NAME
+                + " %016x ".formatted(Hashing.hash(destination.quoted().getBytes(UTF_8)));
     }
 
     /** Sessions' names sort as their holders rank. */

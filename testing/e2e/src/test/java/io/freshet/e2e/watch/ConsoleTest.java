@@ -1,12 +1,12 @@
 package io.freshet.e2e.watch;
 
-import io.freshet.servers.PostgresServer;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import io.freshet.e2e.TestCluster;
+import io.freshet.servers.PostgresServer;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
