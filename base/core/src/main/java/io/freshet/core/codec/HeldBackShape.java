@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
 record HeldBackShape(Shape shape, int since, AnnotatedElement declared) implements Shape {
     static Shape of(Shape shape, AnnotatedElement declared) {
         Since since = declared.getAnnotation(Since.class);
-        return since == null ? shape : new HeldBackShape(shape, since.value(), declared);
+        if (since == null) {
+            return shape;
+        }
+        return shape instanceof Shapes.OrNull(Shape present) ? new Shapes.OrNull(of(present, declared)) : new HeldBackShape(shape, since.value(), declared);
     }
 
     @Override
     public void write(@Nullable Object value, Output out) {
-        if (value != null && ClusterVersion.spoken() < since) {
+        if ( ClusterVersion.spoken() < since) {
             throw new IllegalStateException(declared + " can't be written before cluster version " + since);
         }
         shape.write(value, out);

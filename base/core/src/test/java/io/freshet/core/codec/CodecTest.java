@@ -1,5 +1,6 @@
 package io.freshet.core.codec;
 
+import io.freshet.core.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -33,6 +34,17 @@ class CodecTest {
 
     record After(int number, @Nullable String added) {}
 
+    record Later(int number, @Since(Integer.MAX_VALUE) @Nullable String added) {}
+
+    enum Shade {
+        @Since(Versions.FIRST)
+        @Tag(1)
+        SPOKEN,
+        @Since(Integer.MAX_VALUE)
+        @Tag(2)
+        UNSPOKEN
+    }
+
     record Befores(List<Before> all) {}
 
     record Afters(List<After> all) {}
@@ -48,6 +60,19 @@ class CodecTest {
     @Property
     void decodesWhatItEncoded(@ForAll long number) {
         assertThat(CODEC.decode(CODEC.encode(tree(number)))).isEqualTo(tree(number));
+    }
+
+    @Example
+    void writesNothingOfAVersionThatIsNotYetSpoken() {
+        Codec<Later> later = Codec.of(Later.class);
+        Codec<Before> before = Codec.of(Before.class);
+        assertThat(before.decode(later.encode(new Later(1, null)))).isEqualTo(new Before(1));
+        assertThat(later.decode(before.encode(new Before(1)))).isEqualTo(new Later(1, null));
+        assertThatThrownBy(() -> later.encode(new Later(1, "lost"))).hasMessageContaining("added can't be written");
+
+        Codec<Shade> shades = Codec.of(Shade.class);
+        assertThat(shades.decode(shades.encode(Shade.SPOKEN))).isEqualTo(Shade.SPOKEN);
+        assertThatThrownBy(() -> shades.encode(Shade.UNSPOKEN)).hasMessageContaining("UNSPOKEN can't be written");
     }
 
     @Example

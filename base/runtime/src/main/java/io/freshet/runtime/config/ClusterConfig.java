@@ -177,6 +177,11 @@ public record ClusterConfig(
         return Objects.requireNonNullElse(clusterVersion, Versions.FIRST);
     }
 
+    /** This cluster, which has yet to start, at another cluster version. */
+    public ClusterConfig foundedAt(int spoken) {
+        return with(new Membership(epoch, nodes, shardMap(), moves, restores, spoken));
+    }
+
     /** This cluster with another wish for its machines and nodes. */
     public ClusterConfig withLayout(Blueprint wanted) {
         return new ClusterConfig(

@@ -56,6 +56,9 @@ public interface Cluster {
     /** Restarts every node in turn, and names each just before. */
     void restartAll(Consumer<String> progress, Consumer<String> before) throws IOException;
 
+    /** Raises the cluster to this build's version, and returns when the views that it changes have been replaced. */
+    void raiseVersion(Consumer<String> progress) throws IOException;
+
     /** Has a worker, a gateway, a shard and a replica of each source join, and returns when they have their share. */
     void grow(Consumer<String> progress) throws IOException;
 

@@ -60,6 +60,8 @@ public enum Scenario {
     /** A machine stays away until its voters and replicas have been replaced, and then comes back. Needs four machines. */
     MACHINE_GONE,
     ROLLING_RESTART,
+    /** The same, from an earlier release to this one. Then the cluster's version is raised. */
+    UPGRADE,
     /** Nodes of every kind join, and others drain. */
     RESIZE,
     /** Every subscriber drops its connection at once, and resumes on the other gateway. */
@@ -101,8 +103,7 @@ public enum Scenario {
                                 BULK_DELETE,
                                 HOT_ROW,
                                 HEAVY_QUERY,
-                                ROLLING_RESTART,
-                                RESIZE,
+                                ROLLING_RESTART, UPGRADE, RESIZE,
                                 RECONNECT)
                         .contains(this);
     }
@@ -171,7 +172,8 @@ public enum Scenario {
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case MACHINE_GONE -> Scripts.machineGone(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
-            case RESIZE -> Scripts.resize(stage);
+            case UPGRADE -> Scripts.upgrade(stage);
+case RESIZE -> Scripts.resize(stage);
             case RECONNECT -> Scripts.reconnect(stage);
         }
     }

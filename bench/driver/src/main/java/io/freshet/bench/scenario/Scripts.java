@@ -196,6 +196,13 @@ final class Scripts {
         stage.waitSeconds(CALM_BEFORE);
     }
 
+    static void upgrade(Stage stage) throws IOException {
+        rollingRestart(stage);
+        stage.cluster().raiseVersion(stage::note);
+        stage.note("every view is of the new version");
+        stage.waitSeconds(CALM_BEFORE);
+    }
+
     /** Nodes of every kind join, and then as many of the old ones drain. */
     static void resize(Stage stage) throws IOException {
         List<String> leaving = new ArrayList<>(stage.nodes(node -> node.name().matches("store-1-\\d|.*-r1|gateway-2")));

@@ -159,6 +159,13 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
+    public void raiseVersion(Consumer<String> progress) throws IOException {
+        try (Steering steering = new Steering(cluster, progress)) {
+            steering.raiseVersion();
+        }
+    }
+
+    @Override
     public void grow(Consumer<String> progress) throws IOException {
         try (Steering steering = new Steering(cluster, progress)) {
             Blueprint now = Placer.layoutOf(steering.refresh());

@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.runtime.admin.Build;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.ControllerNode;
@@ -90,7 +91,7 @@ final class Scenario {
     /** Whether faults may keep a subscriber away for longer than a moving view's two shards overlap. */
     boolean mayLoseHistory;
 
-    private final Env auditor;
+    private Env auditor;
     private final Map<String, Env> envs = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<Long, ViewKind> kinds = new HashMap<>();
@@ -167,6 +168,13 @@ final class Scenario {
             case GATEWAY, TOOL -> new Clients(env, this);
             case CAPTURE -> throw new IllegalArgumentException("this cluster has no PostgreSQL source");
         };
+    }
+
+    /** The checks go through a tool, which must speak the cluster's version too. */
+    void auditWith(Build build) {
+        sim.node("auditor").install(build);
+        sim.node("auditor").kill();
+        auditor = sim.tool("auditor");
     }
 
     /** Runs a test's own clients on every gateway, now and after each restart. */
