@@ -51,6 +51,24 @@ class RenewalTest {
     }
 
     @Test
+    void aRaiseKeepsTheViewsThatMeanTheSameAndShowsTheOthersUntilTheyAreReplaced() {
+        int raised = ClusterVersion.spoken() + 1;
+        ViewDef same = view(FIRST_TWO);
+        ViewDef v = view(WITHOUT_THE_ORDER);
+        ViewDef changed = new ViewDef(v.id(), v.name(), FIRST_TWO, v.columns(), v.plan(), v.sources());
+        catalog = catalog.apply(List.of(new CatalogChange.CreateView(same), new CatalogChange.CreateView(changed)));
+        catalog = catalog.apply(bind(catalog, "ALTER TABLE s.t RENAME c TO other"));
+
+        for (List<ViewDef> views : OutdatedViews.in(catalog, raised)) {
+            catalog = catalog.apply(Replanner.raise(catalog, views.getFirst(), raised, _ -> {}, ids::incrementAndGet));
+        }
+
+        assertThat(catalog.views()).containsExactly(same.atVersion(raised), changed).allMatch(view -> view.isShownAt(MOMENT));
+        assertThat(catalog.replacements().drafts()).singleElement().matches(draft -> draft.relation() == changed.id() && draft.version() == raised);
+        assertThat(OutdatedViews.in(catalog, raised)).isEmpty();
+    }
+
+    @Test
     void aViewWithAPatternIsComputedAgainThoughItsPlanIsTheSame() {
         String query = "SELECT id FROM s.t WHERE c ~ '\\s'";
         ViewDef old = store(query, query);

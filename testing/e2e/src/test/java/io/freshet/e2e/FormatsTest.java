@@ -23,22 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** A codec looks at a field's type only when it first meets one, so a missing or repeated tag could otherwise wait for production. */
 class FormatsTest {
-    private static final Set<String> MAKERS = Set.of("Codec", "Protocol", "RecordFile");
-
-    private final Set<Class<?>> encoded = new TreeSet<>(Comparator.comparing(Class::getName));
-
     @Test
     void everyCaseOnDiskOrOnTheWireHasATagOfItsOwn() {
-        JavaClasses product = new ClassFileImporter()
-                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                .importPackages("io.freshet");
-        product.stream()
-                .flatMap(type -> type.getCodeUnits().stream())
-                .filter(FormatsTest::makesACodec)
-                .flatMap(code -> code.getReferencedClassObjects().stream())
-                .map(ReferencedClassObject::getValue)
-                .map(JavaClass::reflect)
-                .forEach(this::reach);
+        Set<Class<?>> encoded = new EncodedTypes().all();
 
         assertThat(encoded).extracting(Class::getSimpleName).contains("PeerMessage", "ImagePiece", "Expr", "SqlState");
         encoded.forEach(Codec::of);
@@ -55,36 +42,5 @@ class FormatsTest {
         return type.isRecord()
                 ? Stream.of(type)
                 : Stream.of(type.getPermittedSubclasses()).flatMap(FormatsTest::casesOf);
-    }
-
-    private static boolean makesACodec(JavaCodeUnit code) {
-        return code.getCallsFromSelf().stream()
-                .anyMatch(call -> MAKERS.contains(call.getTargetOwner().getSimpleName())
-                        && call.getTarget().getRawParameterTypes().stream()
-                                .anyMatch(type -> type.isEquivalentTo(Class.class)));
-    }
-
-    private void reach(Type type) {
-        if (type instanceof ParameterizedType generic) {
-            for (Type argument : generic.getActualTypeArguments()) {
-                reach(argument);
-            }
-        } else if (type instanceof Class<?> plain
-                && (plain.isRecord() || plain.isEnum() || plain.isSealed())
-                && encoded.add(plain)) {
-            reachParts(plain);
-        }
-    }
-
-    private void reachParts(Class<?> type) {
-        if (type.isRecord()) {
-            for (RecordComponent component : type.getRecordComponents()) {
-                reach(component.getGenericType());
-            }
-        } else if (!type.isEnum()) {
-            for (Class<?> subtype : type.getPermittedSubclasses()) {
-                reach(subtype);
-            }
-        }
     }
 }

@@ -1,5 +1,8 @@
 package io.freshet.e2e;
 
+import io.freshet.core.codec.Since;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.RecordComponent;
 import io.freshet.core.codec.Tag;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -18,7 +21,11 @@ final class StoredShapes {
 
     private final Map<String, List<String>> parts = new TreeMap<>();
 
-    private StoredShapes() {}
+    private final int version;
+
+private StoredShapes(int version) {
+this.version = version;
+}
 
     /** Prints a file for {@link ReleasedShapesTest}, given the names of the stored types. */
     static void main(String[] roots) throws ClassNotFoundException {
@@ -27,7 +34,12 @@ final class StoredShapes {
 
     /** These types, and all that they are made of. */
     static Map<String, List<String>> of(List<String> roots) throws ClassNotFoundException {
-        StoredShapes shapes = new StoredShapes();
+        return of(roots, Integer.MAX_VALUE);
+    }
+
+    /** The same, without the cases and the optional last fields that came after a cluster version. */
+    static Map<String, List<String>> of(List<String> roots, int version) throws ClassNotFoundException {
+        StoredShapes shapes = new StoredShapes(version);
         for (String root : roots) {
             var _ = shapes.nameOf(Class.forName(PREFIX + root, false, StoredShapes.class.getClassLoader()));
         }
@@ -52,17 +64,31 @@ final class StoredShapes {
         String name = type.getName().replace(PREFIX, "");
         if (parts.putIfAbsent(name, List.of()) == null) {
             Stream<String> own = type.isRecord()
-                    ? Stream.of(type.getRecordComponents()).map(field -> nameOf(field.getAnnotatedType()))
+                    ? fieldsOf(type, version).stream().map(field -> nameOf(field.getAnnotatedType()))
                     : casesOf(type);
             parts.put(name, own.toList());
         }
         return name;
     }
 
+    static List<RecordComponent> fieldsOf(Class<?> type, int version) {
+        return List.of(type.getRecordComponents()).reversed().stream()
+                .dropWhile(field -> isAfter(field, version) && field.getAnnotatedType().isAnnotationPresent(Nullable.class))
+                .toList()
+                .reversed();
+    }
+
+    private static boolean isAfter(AnnotatedElement part, int version) {
+        return part.isAnnotationPresent(Since.class) && part.getAnnotation(Since.class).value() > version;
+    }
+
     private Stream<String> casesOf(Class<?> type) {
+        if (type.isRecord() && isAfter(type, version)) {
+            return Stream.empty();
+        }
         if (type.isEnum()) {
             return Stream.of(type.getFields())
-                    .filter(Field::isEnumConstant)
+                    .filter(constant -> constant.isEnumConstant() && !isAfter(constant, version))
                     .map(constant -> constant.getAnnotation(Tag.class).value() + "=" + constant.getName());
         }
         return type.isRecord()

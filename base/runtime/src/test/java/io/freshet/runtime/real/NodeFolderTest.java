@@ -1,5 +1,9 @@
 package io.freshet.runtime.real;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.freshet.runtime.config.CurrentConfig;
+import io.freshet.runtime.config.SpokenVersion;
+import io.freshet.core.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.storage.DiskMap;
@@ -46,6 +50,22 @@ class NodeFolderTest {
 
         assertThat(disk.list("")).containsExactly("format-5");
         assertThat(Inheritance.isPending(disk, "first")).isFalse();
+    }
+
+    @Test
+    void aFolderIsStampedAtTheRaiseAndThenRefusedByTheEarlierBuild() throws IOException {
+        int now = Versions.OF_THIS_BUILD.newest();
+        ClusterConfig file = ClusterConfig.of(List.of(NodeSpec.worker(1, "127.0.0.1", 1)));
+        SpokenVersion later = new CurrentConfig(file, new Versions(now, now + 1), _ -> {}).version();
+        FolderDisk disk = new FolderDisk(scratch);
+        FolderFormat.check(scratch);
+        FolderFormat.follow(disk, later);
+        FolderFormat.check(scratch);
+
+        later.hear(now + 1);
+
+        assertThatThrownBy(() -> FolderFormat.check(scratch)).hasMessageContaining("holds data of format " + (now + 1));
+        assertThat(disk.list("")).containsExactly("format-" + (now + 1));
     }
 
     @Test

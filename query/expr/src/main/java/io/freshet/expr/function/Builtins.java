@@ -115,7 +115,8 @@ public final class Builtins {
                 .orElse(name);
     }
 
-    private static List<Signature> declared(String name) {
+    /** The overloads under just this name, which may hold a version. */
+    public static List<Signature> declared(String name) {
         return List.copyOf(OVERLOADS.getOrDefault(name, Map.of()).keySet());
     }
 

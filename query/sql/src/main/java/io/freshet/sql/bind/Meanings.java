@@ -19,7 +19,7 @@ final class Meanings {
                         .noneMatch(expr -> ZonePins.mayMeetNewZone(expr, stored.version()));
     }
 
-    /** A plan holds each table's whole definition, of which a new name or default changes no row. */
+    /** A plan holds each table's whole definition, of which a new name changes no row. */
     private static Plan over(List<Plan.TableScan> scans, Plan plan) {
         if (!(plan instanceof Plan.TableScan old)) {
             return plan.mapInputs(input -> over(scans, input));

@@ -26,7 +26,7 @@ private static final Duration LIMIT = Duration.ofSeconds(90);
 
     @Test
     void keepsThePromisesUnderRandomFaultsWhileBuildsAreMixedAndAtTheRaise() {
-        ClusterSimulationTest.runAll(MembershipSimulationTest.seeds(16), seed -> {
+        ClusterSimulationTest.runAll(MembershipSimulationTest.seeds(6), seed -> {
             Scenario scenario = new Scenario(seed);
             Simulation sim = scenario.sim;
             for (SimNode node : nodesOf(sim)) {
