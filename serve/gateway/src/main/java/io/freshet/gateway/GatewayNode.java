@@ -1,5 +1,7 @@
 package io.freshet.gateway;
 
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.sinks.SinkEnv;
 import io.freshet.connect.sinks.SinkHost;
@@ -70,7 +72,10 @@ public final class GatewayNode implements Node {
         NettyEnv watching = env.fork("monitor");
         Monitor monitor =
                 new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins, targets));
-        watching.execute(() -> ViewRenewal.start(watching, controller, () -> Statements.newId(watching.random())));
+        watching.execute(() -> {
+            RandomGenerator random = new SplittableRandom(watching.random().nextLong());
+            ViewRenewal.start(watching, controller, () -> Statements.newId(random));
+        });
         SinkHost.start(new SinkEnv(
                 env.fork("sinks"),
                 controller,

@@ -31,8 +31,7 @@ public final class ViewRenewal {
     /** A request can be refused, and a replacement can be given up, so it is made again if the views stay outdated. */
     private static final Duration RETRY = Duration.ofSeconds(2);
 
-    /** Planning takes milliseconds, and the loop has other work. */
-    private static final Duration PLANNING = Duration.ofMillis(100);
+    
 
     /** A change costs the controller as much as the catalog is big, so one is under way at a time, with many sets. */
     private static final int SETS_AT_A_TIME = 200;
@@ -61,7 +60,8 @@ public final class ViewRenewal {
         this.newIds = newIds;
     }
 
-    public static void start(Env env, ControllerClient controller, LongSupplier newIds) {
+    /** {@code newIds} is called off the loop, by one thread at a time. */
+public static void start(Env env, ControllerClient controller, LongSupplier newIds) {
         env.every(PERIOD, new ViewRenewal(env, controller, newIds)::renewSome);
     }
 
@@ -88,35 +88,42 @@ public final class ViewRenewal {
                 .filter(views -> !handled.contains(views.getFirst().id()))
                 .toList();
         settledVersion = waiting.isEmpty() ? catalog.version() : -1;
-        List<Long> firsts = new ArrayList<>();
-        List<CatalogChange> renewed = new ArrayList<>();
-        long deadline = env.nanoTime() + PLANNING.toNanos();
+        List<List<ViewDef>> batch = new ArrayList<>();
         int most = SETS_AT_A_TIME;
         for (List<ViewDef> views : waiting) {
             long first = views.getFirst().id();
             most = Math.min(most, shares.getOrDefault(first, most));
-            if (firsts.size() >= most) {
+            if (batch.size() >= most) {
                 break;
             }
             handled.add(first);
-            if (renewed.addAll(changesFor(views, catalog))) {
-                firsts.add(first);
-            } else {
-                unchanged.add(first);
-            }
-            if (env.nanoTime() - deadline > 0) {
-                break;
-            }
+            batch.add(views);
         }
-        if (!renewed.isEmpty()) {
+        if (!batch.isEmpty()) {
+            isAsking = true;
+            int version = clusterVersion;
+            env.offload(
+                    () -> batch.stream().map(views -> changesFor(views, catalog, version)).toList(),
+                    changes -> planned(batch, changes));
+        }
+    }
+
+    private void planned(List<List<ViewDef>> batch, List<List<CatalogChange>> changes) {
+        List<Long> firsts = new ArrayList<>();
+        List<CatalogChange> renewed = new ArrayList<>();
+        for (int i = 0; i < batch.size(); i++) {
+            (renewed.addAll(changes.get(i)) ? firsts : unchanged).add(batch.get(i).getFirst().id());
+        }
+        isAsking = !renewed.isEmpty();
+        if (isAsking) {
             request(firsts, renewed);
         }
     }
 
-    private List<CatalogChange> changesFor(List<ViewDef> views, Catalog catalog) {
+    private List<CatalogChange> changesFor(List<ViewDef> views, Catalog catalog, int version) {
         ViewDef first = views.getFirst();
-        if (first.isOfThisDialect() && first.version() < clusterVersion) {
-            return Replanner.raise(catalog, first, clusterVersion, Dataflow::check, newIds);
+        if (first.isOfThisDialect() && first.version() < version) {
+            return Replanner.raise(catalog, first, version, Dataflow::check, newIds);
         }
         return Replanner.renew(catalog, views, Dataflow::check, newIds).stream()
                 .<CatalogChange>map(CatalogChange.RenewView::new)
@@ -132,7 +139,6 @@ public final class ViewRenewal {
     }
 
     private void request(List<Long> firsts, List<CatalogChange> renewed) {
-        isAsking = true;
         var _ = controller
                 .changeCatalog(renewed)
                 .whenCompleteAsync(
