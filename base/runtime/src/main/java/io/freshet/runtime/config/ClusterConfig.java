@@ -177,8 +177,8 @@ public record ClusterConfig(
         return Objects.requireNonNullElse(clusterVersion, Versions.FIRST);
     }
 
-    /** This cluster, which has yet to start, at another cluster version. */
-    public ClusterConfig foundedAt(int spoken) {
+    /** This cluster at another cluster version, for a file that no running node will read. */
+public ClusterConfig atVersion(int spoken) {
         return with(new Membership(epoch, nodes, shardMap(), moves, restores, spoken));
     }
 

@@ -58,7 +58,7 @@ public final class Backup {
 
     private static Summary write(LocalCluster cluster, Admin admin, BackupFolder backup) throws IOException {
         ClusterConfig config = admin.config();
-        config.save(backup.configFile());
+        
         Manifest manifest = findMoment(admin);
         long rows = 0;
         for (String source : config.sources()) {
@@ -75,6 +75,8 @@ public final class Backup {
                 }
             }
         }
+        // The version may have been raised meanwhile.
+        config.atVersion(admin.env().current().version().get()).save(backup.configFile());
         backup.finish(manifest);
         require(WholeBackup.open(backup.root()).verifyRows() == rows, "the backup does not read as it was written");
         return new Summary(

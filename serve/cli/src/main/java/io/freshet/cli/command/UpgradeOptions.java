@@ -22,7 +22,7 @@ final class UpgradeOptions {
     }
 
     ClusterConfig adapt(ClusterConfig config) {
-        return isUsed() ? config.foundedAt(Versions.OF_THIS_BUILD.oldest()) : config;
+        return isUsed() ? config.atVersion(Versions.OF_THIS_BUILD.oldest()) : config;
     }
 
     /** Starts the nodes with the earlier release, if there is one. They end with this process. */
