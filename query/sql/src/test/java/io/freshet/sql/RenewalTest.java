@@ -57,14 +57,17 @@ class RenewalTest {
         ViewDef v = view(WITHOUT_THE_ORDER);
         ViewDef changed = new ViewDef(v.id(), v.name(), FIRST_TWO, v.columns(), v.plan(), v.sources());
         catalog = catalog.apply(List.of(new CatalogChange.CreateView(same), new CatalogChange.CreateView(changed)));
-        catalog = catalog.apply(bind(catalog, "ALTER TABLE s.t RENAME c TO other"));
 
         for (List<ViewDef> views : OutdatedViews.in(catalog, raised)) {
             catalog = catalog.apply(Replanner.raise(catalog, views.getFirst(), raised, _ -> {}, ids::incrementAndGet));
         }
 
-        assertThat(catalog.views()).containsExactly(same.atVersion(raised), changed).allMatch(view -> view.isShownAt(MOMENT));
-        assertThat(catalog.replacements().drafts()).singleElement().matches(draft -> draft.relation() == changed.id() && draft.version() == raised);
+        assertThat(catalog.views())
+                .containsExactly(same.atVersion(raised), changed)
+                .allMatch(view -> view.isShownAt(MOMENT));
+        assertThat(catalog.replacements().drafts())
+                .singleElement()
+                .matches(draft -> draft.relation() == changed.id() && draft.version() == raised);
         assertThat(OutdatedViews.in(catalog, raised)).isEmpty();
     }
 

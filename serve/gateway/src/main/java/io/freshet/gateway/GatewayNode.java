@@ -1,7 +1,5 @@
 package io.freshet.gateway;
 
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.sinks.SinkEnv;
 import io.freshet.connect.sinks.SinkHost;
@@ -40,9 +38,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {

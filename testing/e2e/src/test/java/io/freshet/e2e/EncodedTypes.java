@@ -1,29 +1,21 @@
 package io.freshet.e2e;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Tag;
-import java.lang.reflect.AnnotatedElement;
+import io.freshet.runtime.net.Protocol;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
-import io.freshet.runtime.net.Protocol;
-import com.tngtech.archunit.core.domain.JavaModifier;
-import java.util.List;
 
 /** Finds what the product encodes, by reading its classes. */
 final class EncodedTypes {
@@ -47,14 +39,17 @@ final class EncodedTypes {
                 .filter(EncodedTypes::makesACodec)
                 .flatMap(code -> code.getReferencedClassObjects().stream())
                 .map(ReferencedClassObject::getValue)
-                .<Class<?>>map(JavaClass::reflect).filter(type -> type.isRecord() || type.isEnum() || type.isSealed()).toList();
+                .<Class<?>>map(JavaClass::reflect)
+                .filter(type -> type.isRecord() || type.isEnum() || type.isSealed())
+                .toList();
     }
 
     /** The constants that hold protocols. */
     List<Field> protocols() {
         return product.stream()
                 .flatMap(type -> type.getFields().stream())
-                .filter(field -> field.getRawType().isEquivalentTo(Protocol.class) && field.getModifiers().contains(JavaModifier.STATIC))
+                .filter(field -> field.getRawType().isEquivalentTo(Protocol.class)
+                        && field.getModifiers().contains(JavaModifier.STATIC))
                 .map(field -> field.reflect())
                 .toList();
     }

@@ -1,13 +1,12 @@
 package io.freshet.e2e;
 
 import io.freshet.core.codec.Since;
-import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.RecordComponent;
 import io.freshet.core.codec.Tag;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,9 +22,9 @@ final class StoredShapes {
 
     private final int version;
 
-private StoredShapes(int version) {
-this.version = version;
-}
+    private StoredShapes(int version) {
+        this.version = version;
+    }
 
     /** Prints a file for {@link ReleasedShapesTest}, given the names of the stored types. */
     static void main(String[] roots) throws ClassNotFoundException {
@@ -73,13 +72,15 @@ this.version = version;
 
     static List<RecordComponent> fieldsOf(Class<?> type, int version) {
         return List.of(type.getRecordComponents()).reversed().stream()
-                .dropWhile(field -> isAfter(field, version) && field.getAnnotatedType().isAnnotationPresent(Nullable.class))
+                .dropWhile(field ->
+                        isAfter(field, version) && field.getAnnotatedType().isAnnotationPresent(Nullable.class))
                 .toList()
                 .reversed();
     }
 
     private static boolean isAfter(AnnotatedElement part, int version) {
-        return part.isAnnotationPresent(Since.class) && part.getAnnotation(Since.class).value() > version;
+        return part.isAnnotationPresent(Since.class)
+                && part.getAnnotation(Since.class).value() > version;
     }
 
     private Stream<String> casesOf(Class<?> type) {

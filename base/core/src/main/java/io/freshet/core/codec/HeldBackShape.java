@@ -11,12 +11,14 @@ record HeldBackShape(Shape shape, int since, AnnotatedElement declared) implemen
         if (since == null) {
             return shape;
         }
-        return shape instanceof Shapes.OrNull(Shape present) ? new Shapes.OrNull(of(present, declared)) : new HeldBackShape(shape, since.value(), declared);
+        return shape instanceof Shapes.OrNull(Shape present)
+                ? new Shapes.OrNull(of(present, declared))
+                : new HeldBackShape(shape, since.value(), declared);
     }
 
     @Override
     public void write(@Nullable Object value, Output out) {
-        if ( ClusterVersion.spoken() < since) {
+        if (ClusterVersion.spoken() < since) {
             throw new IllegalStateException(declared + " can't be written before cluster version " + since);
         }
         shape.write(value, out);

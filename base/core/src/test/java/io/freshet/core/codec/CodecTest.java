@@ -1,11 +1,11 @@
 package io.freshet.core.codec;
 
-import io.freshet.core.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Versions;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,7 +34,8 @@ class CodecTest {
 
     record After(int number, @Nullable String added) {}
 
-    record Later(int number, @Since(Integer.MAX_VALUE) @Nullable String added) {}
+    record Later(
+            int number, @Since(Integer.MAX_VALUE) @Nullable String added) {}
 
     enum Shade {
         @Since(Versions.FIRST)

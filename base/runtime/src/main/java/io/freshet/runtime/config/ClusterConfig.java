@@ -178,7 +178,7 @@ public record ClusterConfig(
     }
 
     /** This cluster at another cluster version, for a file that no running node will read. */
-public ClusterConfig atVersion(int spoken) {
+    public ClusterConfig atVersion(int spoken) {
         return with(new Membership(epoch, nodes, shardMap(), moves, restores, spoken));
     }
 

@@ -1,15 +1,15 @@
 package io.freshet.runtime.real;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.freshet.runtime.config.CurrentConfig;
-import io.freshet.runtime.config.SpokenVersion;
-import io.freshet.core.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.core.Versions;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.SpokenVersion;
 import io.freshet.runtime.disk.Inheritance;
 import io.freshet.servers.ReservedPorts;
 import io.freshet.testkit.BuildFolders;

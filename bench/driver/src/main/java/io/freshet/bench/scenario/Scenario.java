@@ -103,7 +103,9 @@ public enum Scenario {
                                 BULK_DELETE,
                                 HOT_ROW,
                                 HEAVY_QUERY,
-                                ROLLING_RESTART, UPGRADE, RESIZE,
+                                ROLLING_RESTART,
+                                UPGRADE,
+                                RESIZE,
                                 RECONNECT)
                         .contains(this);
     }
@@ -173,7 +175,7 @@ public enum Scenario {
             case MACHINE_GONE -> Scripts.machineGone(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
             case UPGRADE -> Scripts.upgrade(stage);
-case RESIZE -> Scripts.resize(stage);
+            case RESIZE -> Scripts.resize(stage);
             case RECONNECT -> Scripts.reconnect(stage);
         }
     }

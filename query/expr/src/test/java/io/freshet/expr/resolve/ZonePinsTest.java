@@ -1,13 +1,13 @@
 package io.freshet.expr.resolve;
 
-import io.freshet.expr.eval.Bindings;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
 import java.util.List;
@@ -34,7 +34,16 @@ class ZonePinsTest {
                 zone -> call("date_trunc", INSTANT, text("day"), in(zone)),
                 zone -> call("date_add", INSTANT, EVENING, MONTH, text(zone)),
                 zone -> call("+", INSTANT, in(zone), MONTH),
-                zone -> call("make_timestamptz", INSTANT, Exprs.int4(2030), ONE, ONE, ONE, ONE, value("1", SqlType.FLOAT8), text(zone)),
+                zone -> call(
+                        "make_timestamptz",
+                        INSTANT,
+                        Exprs.int4(2030),
+                        ONE,
+                        ONE,
+                        ONE,
+                        ONE,
+                        value("1", SqlType.FLOAT8),
+                        text(zone)),
                 zone -> call("to_char", SqlType.TEXT, in(zone), text("HH24 TZ")),
                 zone -> new Expr.Cast(in(zone), SqlType.TEXT, true),
                 zone -> new Expr.Cast(in(zone), SqlType.DATE, true),
@@ -51,7 +60,8 @@ class ZonePinsTest {
 
     @Test
     void aZoneThatComesFromTheDataKeepsItsRules() {
-        assertKeepsItsRules(zone -> call("timezone", SqlType.TIMESTAMP, call("lower", SqlType.TEXT, text(zone)), in("Europe/Paris")));
+        assertKeepsItsRules(zone ->
+                call("timezone", SqlType.TIMESTAMP, call("lower", SqlType.TEXT, text(zone)), in("Europe/Paris")));
         assertKeepsItsRules(zone -> new Expr.Cast(text("2030-01-01 " + zone), INSTANT, true));
         assertKeepsItsRules(zone -> new Expr.Cast(text("{2030-01-01 " + zone + "}"), INSTANT.array(), true));
     }
@@ -60,14 +70,16 @@ class ZonePinsTest {
     void aZoneThatCameLaterIsUnknown() {
         Expr written = text("2030-01-01 America/Coyhaique");
 
-        assertThatThrownBy(() -> compute(ZonePins.pin(new Expr.Cast(written, INSTANT, true), EARLIER))).hasMessageContaining("not recognized");
-        assertThat(ZonePins.mayMeetNewZone(new Expr.Cast(written, SqlType.DATE, true), EARLIER)).isTrue();
-        assertThat(ZonePins.mayMeetNewZone(new Expr.Cast(written, SqlType.DATE, true), EARLIER + 1)).isFalse();
+        assertThatThrownBy(() -> compute(ZonePins.pin(new Expr.Cast(written, INSTANT, true), EARLIER)))
+                .hasMessageContaining("not recognized");
+        assertThat(ZonePins.mayMeetNewZone(new Expr.Cast(written, SqlType.DATE, true), EARLIER))
+                .isTrue();
+        assertThat(ZonePins.mayMeetNewZone(new Expr.Cast(written, SqlType.DATE, true), EARLIER + 1))
+                .isFalse();
     }
 
     private static void assertKeepsItsRules(Function<String, Expr> use) {
         assertThat(compute(ZonePins.pin(use.apply("Asia/Tokyo"), EARLIER)))
-                
                 .isEqualTo(compute(use.apply("Asia/Dubai")))
                 .isNotEqualTo(compute(use.apply("Asia/Tokyo")));
     }

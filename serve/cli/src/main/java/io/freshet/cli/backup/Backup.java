@@ -58,7 +58,7 @@ public final class Backup {
 
     private static Summary write(LocalCluster cluster, Admin admin, BackupFolder backup) throws IOException {
         ClusterConfig config = admin.config();
-        
+
         Manifest manifest = findMoment(admin);
         long rows = 0;
         for (String source : config.sources()) {

@@ -1,9 +1,9 @@
 package io.freshet.cli.backup;
 
-import io.freshet.core.Versions;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.backup.BackupFolder.Manifest;
+import io.freshet.core.Versions;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
@@ -30,15 +30,18 @@ final class WholeBackup {
         this.folder = folder;
         String unfinished = folder.root() + " holds no finished backup";
         require(Files.exists(folder.manifestFile()), unfinished);
-        
+
         boolean hasChecksums = Files.exists(folder.root().resolve(Checksums.FILE_NAME));
-        
+
         checksums = hasChecksums ? Checksums.read(folder.root()) : null;
-        
+
         verify(folder.configFile());
         config = ClusterConfig.load(folder.configFile());
-        require(config.spokenVersion() <= Versions.OF_THIS_BUILD.newest(),
-                folder.root() + " was taken at cluster version " + config.spokenVersion() + ", and this build speaks only " + Versions.OF_THIS_BUILD + ": restore it with a later release");
+        require(
+                config.spokenVersion() <= Versions.OF_THIS_BUILD.newest(),
+                folder.root() + " was taken at cluster version " + config.spokenVersion()
+                        + ", and this build speaks only " + Versions.OF_THIS_BUILD
+                        + ": restore it with a later release");
         List<Manifest> only = new ArrayList<>();
         version = folder.readManifest(only::add);
         manifest = only.getFirst();

@@ -107,8 +107,8 @@ final class BenchCommand extends LumenCommand {
     @Mixin
     private final SinkOptions sinks = new SinkOptions();
 
-@Mixin
-private final UpgradeOptions upgrade = new UpgradeOptions();
+    @Mixin
+    private final UpgradeOptions upgrade = new UpgradeOptions();
 
     @Option(
             names = "--write-through",
@@ -193,8 +193,10 @@ private final UpgradeOptions upgrade = new UpgradeOptions();
                 !postgres.isUsed() || (scenario == Scenario.STEADY && copies == 1),
                 "PostgreSQL sources need the steady scenario and one copy");
         require(on != null || (relays.isEmpty() && losing.isEmpty()), "--relays and --losing need --on");
-        require(upgrade.isUsed() == (scenario == Scenario.UPGRADE && on == null), "--from-release is for the upgrade scenario, which needs it unless it has --on");
-Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
+        require(
+                upgrade.isUsed() == (scenario == Scenario.UPGRADE && on == null),
+                "--from-release is for the upgrade scenario, which needs it unless it has --on");
+        Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");
         require(warmUp >= 0, "--warm-up can't be negative");
@@ -246,8 +248,9 @@ Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(
         postgres.reserveCores();
         Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
         ClusterConfig config = options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout);
-        try (TemporaryCluster temporary = new TemporaryCluster(upgrade.adapt(config).withAllowFaults(true), dir)) {
-upgrade.start(temporary.cluster());
+        try (TemporaryCluster temporary =
+                new TemporaryCluster(upgrade.adapt(config).withAllowFaults(true), dir)) {
+            upgrade.start(temporary.cluster());
             start(temporary.cluster(), err());
             return measure(
                     temporary.cluster(), drivers, temporary.cluster().folder().root(), temporary::stopNodes);

@@ -14,7 +14,10 @@ import picocli.CommandLine.Option;
 
 /** The release that the benchmark's cluster begins with. */
 final class UpgradeOptions {
-    @Option(names = "--from-release", paramLabel = "FOLDER", description = "For upgrade: start the cluster with the release in this folder.")
+    @Option(
+            names = "--from-release",
+            paramLabel = "FOLDER",
+            description = "For upgrade: start the cluster with the release in this folder.")
     private @Nullable Path release;
 
     boolean isUsed() {
@@ -30,9 +33,16 @@ final class UpgradeOptions {
         if (release == null) {
             return;
         }
-        ProcessBuilder up = new ProcessBuilder(release.resolve("freshet").toString(), "up", "--dir=" + cluster.folder().root())
+        ProcessBuilder up = new ProcessBuilder(
+                        release.resolve("freshet").toString(),
+                        "up",
+                        "--dir=" + cluster.folder().root())
                 .redirectErrorStream(true);
-        up.environment().put("JDK_JAVA_OPTIONS", "-D" + NodeMain.OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+        up.environment()
+                .put(
+                        "JDK_JAVA_OPTIONS",
+                        "-D" + NodeMain.OWNER_PROPERTY + "="
+                                + ProcessHandle.current().pid());
         Process started = up.start();
         String said = new String(started.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         require(started.onExit().join().exitValue() == 0, "the earlier release didn't start: " + said);

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public final class Agent implements AutoCloseable {
     private boolean closed;
     private long nextReleaseNanos = System.nanoTime();
 
+    /** What a newly installed release says against running this cluster, while it is being asked. */
+    private @Nullable CompletableFuture<Optional<String>> trial;
+
     /** A node of this machine. */
     private static final class Ward {
         final NodeSpec spec;
@@ -62,6 +66,9 @@ public final class Agent implements AutoCloseable {
         ProcessHandle process;
 
         long dueNanos = System.nanoTime();
+
+        /** Whether it last ended on request. */
+        boolean wasAsked;
 
         Ward(NodeSpec spec) {
             this.spec = spec;
@@ -132,7 +139,8 @@ public final class Agent implements AutoCloseable {
             if (ward.process != null && !isAlive(ward)) {
                 ended(ward, ward.process);
             }
-            if (ward.process == null && System.nanoTime() - ward.dueNanos >= 0) {
+            // One that has failed can't wait to see which release it is to run.
+            if (ward.process == null && System.nanoTime() - ward.dueNanos >= 0 && (trial == null || !ward.wasAsked)) {
                 start(ward);
             }
             processes.trimLog(ward.spec.name());
@@ -144,11 +152,18 @@ public final class Agent implements AutoCloseable {
     private void followRelease(Launcher launcher) {
         Optional<Path> other = launcher.other();
         if (other.isEmpty() || System.nanoTime() - nextReleaseNanos < 0) {
+            trial = null;
             return;
         }
         String dir = "--dir=" + folder.root();
+        if (trial == null) {
+            trial = CompletableFuture.supplyAsync(() -> launcher.complaintAbout(List.of("agent", dir, "--check")));
+        }
+        if (!trial.isDone()) {
+            return;
+        }
         try {
-            Optional<String> complaint = launcher.complaintAbout(List.of("agent", dir, "--check"));
+            Optional<String> complaint = trial.join();
             if (complaint.isPresent()) {
                 throw new IOException(complaint.get());
             }
@@ -196,6 +211,7 @@ public final class Agent implements AutoCloseable {
         Duration wait = Exits.timeDown(status).orElseGet(() -> ward.backoff.afterFailure(System.nanoTime()));
         say(ward.spec.name() + " ended" + (status < 0 ? "" : " with status " + status) + ", and starts again in "
                 + wait.toMillis() + " ms");
+        ward.wasAsked = Exits.timeDown(status).isPresent();
         ward.child = null;
         ward.process = null;
         ward.dueNanos = System.nanoTime() + wait.toNanos();

@@ -9,6 +9,7 @@ import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Versions;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.Blueprint;
@@ -186,7 +187,12 @@ public final class Steering implements AutoCloseable {
             progress.accept("Raising the cluster to version " + newest);
             commit(Membership.Change.raisingTo(newest));
         }
-        controller.refreshCatalog().join();
+        if (controller.refreshCatalog().join().views().isEmpty()) {
+            // Gateways keep the plans of statements until the catalog changes, which no view will see to.
+            controller
+                    .changeCatalog(List.of(new CatalogChange.KeepView(0, newest)))
+                    .join();
+        }
         await(() -> Optional.of(viewsBefore(newest))
                 .filter(behind -> !behind.isEmpty())
                 .map(behind -> describe(behind) + " to be brought up to version " + newest));
@@ -407,7 +413,7 @@ public final class Steering implements AutoCloseable {
 
     private List<String> viewsBefore(int version) {
         return controller.catalog().views().stream()
-                .filter(view -> view.version() > 0 && view.version() < version)
+                .filter(view -> view.version() > 0 && view.version() < version && !isStopped(view.id()))
                 .map(ViewDef::name)
                 .toList();
     }

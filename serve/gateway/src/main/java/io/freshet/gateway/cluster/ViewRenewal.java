@@ -31,7 +31,7 @@ public final class ViewRenewal {
     /** A request can be refused, and a replacement can be given up, so it is made again if the views stay outdated. */
     private static final Duration RETRY = Duration.ofSeconds(2);
 
-    
+    private static final int MOST_DOUBLINGS = 10;
 
     /** A change costs the controller as much as the catalog is big, so one is under way at a time, with many sets. */
     private static final int SETS_AT_A_TIME = 200;
@@ -49,6 +49,9 @@ public final class ViewRenewal {
     /** Those of the handled whose plans came out the same, which holds only until the catalog changes. */
     private final Set<Long> unchanged = new HashSet<>();
 
+    /** How often each was accepted and has yet to switch. A new definition that passes a limit is given up after its whole fill. */
+    private final Map<Long, Integer> tries = new HashMap<>();
+
     private long unchangedAt = -1;
     private long settledVersion = -1;
     private int clusterVersion;
@@ -61,7 +64,7 @@ public final class ViewRenewal {
     }
 
     /** {@code newIds} is called off the loop, by one thread at a time. */
-public static void start(Env env, ControllerClient controller, LongSupplier newIds) {
+    public static void start(Env env, ControllerClient controller, LongSupplier newIds) {
         env.every(PERIOD, new ViewRenewal(env, controller, newIds)::renewSome);
     }
 
@@ -84,6 +87,10 @@ public static void start(Env env, ControllerClient controller, LongSupplier newI
         List<List<ViewDef>> outdated = OutdatedViews.in(catalog, clusterVersion);
         shares.keySet()
                 .retainAll(outdated.stream().map(views -> views.getFirst().id()).collect(Collectors.toSet()));
+        tries.keySet()
+                .removeIf(first -> catalog.view(first)
+                        .filter(view -> view.version() < clusterVersion)
+                        .isEmpty());
         List<List<ViewDef>> waiting = outdated.stream()
                 .filter(views -> !handled.contains(views.getFirst().id()))
                 .toList();
@@ -103,7 +110,9 @@ public static void start(Env env, ControllerClient controller, LongSupplier newI
             isAsking = true;
             int version = clusterVersion;
             env.offload(
-                    () -> batch.stream().map(views -> changesFor(views, catalog, version)).toList(),
+                    () -> batch.stream()
+                            .map(views -> changesFor(views, catalog, version))
+                            .toList(),
                     changes -> planned(batch, changes));
         }
     }
@@ -112,7 +121,8 @@ public static void start(Env env, ControllerClient controller, LongSupplier newI
         List<Long> firsts = new ArrayList<>();
         List<CatalogChange> renewed = new ArrayList<>();
         for (int i = 0; i < batch.size(); i++) {
-            (renewed.addAll(changes.get(i)) ? firsts : unchanged).add(batch.get(i).getFirst().id());
+            (renewed.addAll(changes.get(i)) ? firsts : unchanged)
+                    .add(batch.get(i).getFirst().id());
         }
         isAsking = !renewed.isEmpty();
         if (isAsking) {
@@ -149,11 +159,16 @@ public static void start(Env env, ControllerClient controller, LongSupplier newI
                             } else {
                                 firsts.forEach(first -> shares.put(first, Math.ceilDiv(firsts.size(), 2)));
                             }
-                            env.schedule(RETRY, () -> {
-                                firsts.forEach(handled::remove);
-                                settledVersion = -1;
-                            });
+                            firsts.forEach(first ->
+                                    retryLater(first, failure == null ? tries.merge(first, 1, Integer::sum) : 1));
                         },
                         env);
+    }
+
+    private void retryLater(long first, int tried) {
+        env.schedule(RETRY.multipliedBy(1L << Math.min(tried - 1, MOST_DOUBLINGS)), () -> {
+            handled.remove(first);
+            settledVersion = -1;
+        });
     }
 }

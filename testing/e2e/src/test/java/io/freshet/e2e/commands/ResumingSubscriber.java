@@ -54,7 +54,8 @@ final class ResumingSubscriber implements AutoCloseable {
 
     private void read(Statement sql) throws SQLException {
         Map<List<String>, Long> rows = new HashMap<>(states.isEmpty() ? Map.of() : states.getLast());
-        sql.execute("DECLARE lines CURSOR FOR SUBSCRIBE " + view + (frontier == null ? "" : " AFTER '" + frontier + "'"));
+        sql.execute(
+                "DECLARE lines CURSOR FOR SUBSCRIBE " + view + (frontier == null ? "" : " AFTER '" + frontier + "'"));
         while (!closed) {
             try (ResultSet lines = sql.executeQuery("FETCH 1000 FROM lines")) {
                 while (lines.next()) {

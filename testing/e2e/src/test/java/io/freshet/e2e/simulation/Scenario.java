@@ -1,6 +1,5 @@
 package io.freshet.e2e.simulation;
 
-import io.freshet.runtime.admin.Build;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.ControllerNode;
@@ -18,6 +17,7 @@ import io.freshet.plan.Write;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.Attendance;
+import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;

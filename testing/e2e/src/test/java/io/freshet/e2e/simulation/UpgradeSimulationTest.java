@@ -22,7 +22,7 @@ class UpgradeSimulationTest {
     private static final Build OLD = new Build("simulated", Versions.OF_THIS_BUILD);
     private static final Build NEW = new Build("next", new Versions(RAISED - 1, RAISED));
     private static final Membership.Change RAISE = Membership.Change.raisingTo(RAISED);
-private static final Duration LIMIT = Duration.ofSeconds(90);
+    private static final Duration LIMIT = Duration.ofSeconds(90);
 
     @Test
     void keepsThePromisesUnderRandomFaultsWhileBuildsAreMixedAndAtTheRaise() {
@@ -40,7 +40,7 @@ private static final Duration LIMIT = Duration.ofSeconds(90);
             nodesOf(sim).forEach(node -> change(scenario, node, NEW));
 
             ControllerClient operator = operator(scenario);
-sim.after(Duration.ofMillis(sim.random().nextInt(2000)), () -> raiseUntilAnswered(operator));
+            sim.after(Duration.ofMillis(sim.random().nextInt(2000)), () -> raiseUntilAnswered(operator));
             scenario.strike(Duration.ofSeconds(3));
 
             sim.runUntil(() -> nodesOf(sim).stream().allMatch(UpgradeSimulationTest::isStamped), LIMIT);
@@ -59,7 +59,12 @@ sim.after(Duration.ofMillis(sim.random().nextInt(2000)), () -> raiseUntilAnswere
                 change(scenario, sim.node(worker), NEW);
                 sim.runFor(Duration.ofSeconds(2));
                 sim.runUntil(scenario::isSettled, LIMIT);
-                assertThat(scenario.load()).allSatisfy(run -> assertThat(run.ranges().stream().map(range -> scenario.envOf(range.worker()).build()).distinct()).hasSize(1));
+                assertThat(scenario.load())
+                        .allSatisfy(run -> assertThat(run.ranges().stream()
+                                        .map(range ->
+                                                scenario.envOf(range.worker()).build())
+                                        .distinct())
+                                .hasSize(1));
             }
             scenario.check();
         });
@@ -81,7 +86,9 @@ sim.after(Duration.ofMillis(sim.random().nextInt(2000)), () -> raiseUntilAnswere
         assertThat(isStamped(late)).isTrue();
         late.install(OLD);
         late.restart();
-        assertThat(late.isRunning()).as("with its first cluster file, and a stamped folder").isFalse();
+        assertThat(late.isRunning())
+                .as("with its first cluster file, and a stamped folder")
+                .isFalse();
         change(scenario, late, NEW);
         scenario.check();
     }
@@ -102,8 +109,8 @@ sim.after(Duration.ofMillis(sim.random().nextInt(2000)), () -> raiseUntilAnswere
     }
 
     private static ControllerClient operator(Scenario scenario) {
-Simulation sim = scenario.sim;
-scenario.auditWith(NEW);
+        Simulation sim = scenario.sim;
+        scenario.auditWith(NEW);
         sim.node("operator").install(NEW);
         return new ControllerClient(sim.tool("operator"), _ -> {});
     }
