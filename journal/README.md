@@ -116,7 +116,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 ## Many machines and their failures
 
 - [Changing a cluster while it serves](membership-and-moves.md)
-- [A design for upgrading without a stop](rolling-upgrade.md)
+- [Upgrading without a stop](rolling-upgrade.md)
 - [Restarts and catching up](restarts.md)
 - [Restarts, failures and a big COPY at full load](worst-moments.md)
 - [Machines that are slow but answer](sick-machines.md)
