@@ -68,7 +68,7 @@ final class ThreadPool implements Pool {
             case BULK -> bulk;
             case SPARE -> spare;
         };
-        Runnable guarded = () -> guard.execute(priority == Priority.BULK ? () -> CoreClaims.runApart(task) : task);
+        Runnable guarded = () -> guard.execute(task);
         boolean isTaken = (priority == Priority.PROMPT || chosen.getPoolSize() == threads)
                 && chosen.getQueue().offer(guarded);
         if (!isTaken) {

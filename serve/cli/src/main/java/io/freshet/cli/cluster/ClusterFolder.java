@@ -79,10 +79,6 @@ public record ClusterFolder(Path root) {
         return root.resolve("run").resolve(node + ".pid");
     }
 
-    Path coresFile() throws IOException {
-        return Durably.createFolder(root.resolve("run")).resolve("cores");
-    }
-
     Path keeperFile(String node) {
         return root.resolve("run").resolve(node + ".keeper");
     }

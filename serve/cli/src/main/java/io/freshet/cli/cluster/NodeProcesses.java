@@ -4,7 +4,6 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
-import io.freshet.runtime.real.CoreClaims;
 import io.freshet.runtime.real.Durably;
 import java.io.Closeable;
 import java.io.File;
@@ -96,7 +95,6 @@ public final class NodeProcesses {
         Machine machine = Machine.current().plannedFor(config);
         command.add(System.getProperty("java.home") + "/bin/java");
         command.addAll(JvmOptions.of(spec, config, machine));
-        command.add("-D" + CoreClaims.PROPERTY + "=" + folder.coresFile().toAbsolutePath());
         command.addAll(moreJvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(identity(node));
