@@ -9,7 +9,8 @@ import java.util.Arrays;
 public final class Bytes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final int SHORT_RUN = 2 * Long.BYTES;
+    /** A run up to this long is copied as if it were this long. */
+    public static final int SHORT_RUN = 2 * Long.BYTES;
 
     private Bytes() {}
 

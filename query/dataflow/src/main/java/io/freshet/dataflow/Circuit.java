@@ -216,7 +216,7 @@ final class Circuit {
                 broadcast,
                 columns,
                 here,
-                (range, diff, row, offset, length) -> outbox.add(number, range, diff, row, offset, length));
+                (rows, diffs, targets, size) -> outbox.add(number, rows, diffs, targets, size));
         exchanges.add(exchange);
         return exchange;
     }

@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.batch.Scratch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.dataflow.batch.Chunk;
@@ -11,9 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that a range has been sent after a stage. A message is a run of self-contained entries, so that those for the
- * same range can be joined end to end on their way, and one that says nothing is empty. An entry is a negative word that gives
- * news, or three words and a row: its exchange's number, its count and its length.
+ * The messages that a range has been sent after a stage. A message is a run of self-contained parts, so that those for the
+ * same range can be joined end to end on their way, and one that says nothing is empty. A part is a negative word that gives
+ * news, or one of {@link Blocks}.
  */
 final class Inbox {
     /** Says that the sender knows of changes, anywhere, that this pass won't bring this far. */
@@ -23,7 +24,7 @@ final class Inbox {
     private static final int FIRST_EVICTED = -2;
 
     /** Smaller messages are joined, since a chunk costs much the same however few its rows. */
-    private static final int BUNDLE_BYTES = 1 << 18;
+    private static final int BUNDLE_BYTES = 1 << 16;
 
     /** Takes rows that begin at {@code starts}, which it may overwrite. */
     @FunctionalInterface
@@ -31,8 +32,8 @@ final class Inbox {
         void receive(int exchange, byte[] data, int[] starts, long[] diffs, int size);
     }
 
-    /** @param entries for each exchange that has rows here, where their counts are */
-    private record Bundle(byte[] data, @Nullable IntArrayList[] entries) {}
+    /** @param blocks for each exchange that has rows here, where its blocks are */
+    private record Bundle(byte[] data, @Nullable IntArrayList[] blocks) {}
 
     private final int exchanges;
     private final List<Bundle> bundles = new ArrayList<>(1);
@@ -80,27 +81,18 @@ final class Inbox {
     void deliver(Receiver receiver) {
         for (int exchange = 0; exchange < exchanges; exchange++) {
             for (Bundle bundle : bundles) {
-                IntArrayList entries = bundle.entries[exchange];
-                if (entries != null) {
-                    deliver(exchange, bundle.data, entries, receiver);
+                IntArrayList blocks = bundle.blocks[exchange];
+                if (blocks != null) {
+                    try (Scratch scratch = Scratch.take()) { deliver(exchange, bundle.data, blocks, scratch, receiver); }
                 }
             }
         }
     }
 
-    private static void deliver(int exchange, byte[] data, IntArrayList entries, Receiver receiver) {
-        int[] starts = new int[Math.min(entries.size(), Chunk.CAPACITY)];
-        long[] diffs = new long[starts.length];
-        int size = 0;
-        for (int i = 0; i < entries.size(); i++) {
-            int at = entries.getInt(i);
-            long diff = RowFormat.word(data, at);
-            starts[size] = RowFormat.skip(data, RowFormat.skip(data, at));
-            diffs[size++] = diff;
-            if (Chunk.isFull(size, diff) || i == entries.size() - 1) {
-                receiver.receive(exchange, data, starts, diffs, size);
-                size = 0;
-            }
+    private static void deliver(int exchange, byte[] data, IntArrayList blocks, Scratch scratch, Receiver receiver) {
+        Blocks.Reader reader = new Blocks.Reader(data, blocks, scratch.rows, scratch.hashes);
+        for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {
+            receiver.receive(exchange, data, scratch.rows, scratch.hashes, size);
         }
     }
 
@@ -108,26 +100,24 @@ final class Inbox {
         if (data.length == 0) {
             return;
         }
-        @Nullable IntArrayList[] entries = new IntArrayList[exchanges];
+        @Nullable IntArrayList[] blocks = new IntArrayList[exchanges];
         for (int at = 0; at < data.length; ) {
             int exchange = (int) RowFormat.word(data, at);
-            at = RowFormat.skip(data, at);
             if (exchange == UNFINISHED) {
                 unfinished = true;
             } else if (exchange <= FIRST_EVICTED) {
                 evicted.set(FIRST_EVICTED - exchange);
             } else {
-                IntArrayList own = entries[exchange];
+                IntArrayList own = blocks[exchange];
                 if (own == null) {
                     own = new IntArrayList(32);
-                    entries[exchange] = own;
+                    blocks[exchange] = own;
                 }
                 own.add(at);
-                at = RowFormat.skip(data, at);
-                at = RowFormat.skip(data, at) + (int) RowFormat.word(data, at);
             }
+            at = exchange < 0 ? RowFormat.skip(data, at) : Blocks.end(data, at);
         }
-        bundles.add(new Bundle(data, entries));
+        bundles.add(new Bundle(data, blocks));
     }
 
     private static byte[] joined(List<byte[]> messages, int bytes) {

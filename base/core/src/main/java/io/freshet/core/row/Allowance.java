@@ -95,7 +95,7 @@ public final class Allowance {
     }
 
     /** A buffer of at least {@code needed} bytes, which starts with the first {@code kept} of this one. */
-    static byte[] grow(byte[] buffer, int needed, int kept) {
+    public static byte[] grow(byte[] buffer, int needed, int kept) {
         if (needed > buffer.length && needed >= BIG_BYTES) {
             spend(Math.max(needed - buffer.length, buffer.length / 2));
         }

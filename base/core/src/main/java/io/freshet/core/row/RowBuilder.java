@@ -64,40 +64,6 @@ public final class RowBuilder {
         };
     }
 
-    /**
-     * Adds the first {@code size} rows of some columns, end to end, in about half the time that single values take.
-     *
-     * @param ends is given the offset after each row, from its second place on
-     * @param keyLengths is given the length of each row's first {@code keyColumns} values
-     */
-    public void addRows(Vector[] columns, int size, int keyColumns, int[] ends, int[] keyLengths) {
-        long most = 0;
-        for (Vector column : columns) {
-            most += column.mostEncodedBytes(size);
-        }
-        Allowance.require(most);
-        data = Allowance.grow(data, Math.toIntExact(length + most), length);
-        byte[] out = data;
-        int at = length;
-        if (keyColumns == 0) {
-            Arrays.fill(keyLengths, 0, size, 0);
-            Arrays.fill(ends, 1, size + 1, at);
-        }
-        // One loop, since setting up an inner one over a few columns takes a quarter of the time.
-        for (int row = 0, column = 0, start = at; row < size && column < columns.length; ) {
-            at = columns[column++].encode(row, out, at);
-            if (column == keyColumns) {
-                keyLengths[row] = at - start;
-            }
-            if (column == columns.length) {
-                column = 0;
-                ends[++row] = at;
-                start = at;
-            }
-        }
-        length = at;
-    }
-
     /** Adds values that are already encoded: a field, several fields or a whole row. */
     public RowBuilder addEncoded(byte[] row, int offset, int count) {
         reserve(count);

@@ -97,13 +97,17 @@ public final class RowFormat {
         return header >= FIRST_SHORT_BYTES ? header - FIRST_SHORT_BYTES : (int) INTS.get(row, at + 1);
     }
 
+    /** The length of a word's encoding. */
+    public static int wordBytes(long word) {
+        return word == 0 ? 1 : 1 + ((Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(word ^ (word >> 63))) >>> 3);
+    }
+
     /** Writes a word, and returns the offset after it. */
     public static int putWord(byte[] row, int at, long word) {
-        int width =
-                word == 0 ? 0 : (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(word ^ (word >> 63))) / Byte.SIZE;
-        row[at] = (byte) (FIRST_WORD + width);
+        int bytes = wordBytes(word);
+        row[at] = (byte) (FIRST_WORD + bytes - 1);
         LONGS.set(row, at + 1, word);
-        return at + 1 + width;
+        return at + bytes;
     }
 
     /** Writes a {@link #BYTES} or {@link #ERROR} value at the end of what a buffer holds, and returns the offset after it. */

@@ -1,5 +1,7 @@
 package io.freshet.core.row;
 
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlError;
@@ -164,26 +166,39 @@ public final class Vector {
         }
     }
 
-    /** A bound on the room that writing its first values takes. */
-    long mostEncodedBytes(int size) {
-        long bytes = (long) size * RowFormat.SLACK;
-        for (int row = 0; heap.length > 0 && row < size; row++) {
-            bytes += payloadBytes(row);
+    /** Adds the {@link #payloadBytes} of its first values to their rows' sizes, and returns their sum. */
+    public long addPayloadBytes(int[] sizes, int size) {
+        long sum = 0;
+        if (hasPayloads(size)) {
+            for (int row = 0; row < size; row++) {
+                int bytes = payloadBytes(row);
+                sizes[row] += bytes;
+                sum += bytes;
+            }
         }
-        return bytes;
+        return sum;
     }
 
-    /** Writes a value at the end of what a buffer holds, and returns the new end. */
-    int encode(int row, byte[] out, int at) {
-        byte tag = tags[row];
-        if (tag == RowFormat.WORD) {
-            return RowFormat.putWord(out, at, words[row]);
+    private boolean hasPayloads(int size) {
+        int anyTag = 0;
+        for (int row = 0; row < size; row++) {
+            anyTag |= tags[row];
         }
-        if (tag == RowFormat.NULL) {
-            out[at] = RowFormat.NULL;
-            return at + 1;
+        return anyTag > RowFormat.WORD;
+    }
+
+    /** Writes each of its first values at the end of its row, and moves that end. It may touch {@link Bytes#SHORT_RUN} bytes more. */
+    public void encode(byte[] out, int[] ends, int size) {
+        for (int row = 0; row < size; row++) {
+            byte tag = tags[row];
+            if (tag == RowFormat.WORD) {
+                ends[row] = RowFormat.putWord(out, ends[row], words[row]);
+            } else if (tag == RowFormat.NULL) {
+                out[ends[row]++] = RowFormat.NULL;
+            } else {
+                ends[row] = RowFormat.putPayload(out, ends[row], tag, heap, offset(row), length(row));
+            }
         }
-        return RowFormat.putPayload(out, at, tag, heap, offset(row), length(row));
     }
 
     /** The values at the first {@code count} of {@code rows}, where a negative row gives NULL. No bytes are copied. */

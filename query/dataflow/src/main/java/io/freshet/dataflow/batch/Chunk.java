@@ -1,5 +1,7 @@
 package io.freshet.dataflow.batch;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import io.freshet.core.Check;
 import io.freshet.core.row.Vector;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ public record Chunk(int size, long[] diffs, @Nullable Column[] columns) {
 
     /** The length of an array that has room for any chunk. */
     public static final int CAPACITY = ROWS + 1;
+
+    private static final int[] IN_ORDER = IntStream.range(0, CAPACITY).toArray();
 
     /** Whether a chunk of this size, whose last row has this count, should take no more. */
     public static boolean isFull(int size, long lastDiff) {
@@ -57,10 +61,11 @@ public record Chunk(int size, long[] diffs, @Nullable Column[] columns) {
 
     /** Puts the given rows of every column in {@code target}, from place {@code first} on. */
     public void gatherInto(@Nullable Column[] target, int first, int[] rows, int count) {
+        boolean isWhole = count == size && Arrays.equals(rows, 0, count, IN_ORDER, 0, count);
         for (int i = 0; i < columns.length; i++) {
             Column column = columns[i];
             if (column != null) {
-                target[first + i] = column.gather(rows, count);
+                target[first + i] = isWhole ? column : column.gather(rows, count);
             }
         }
     }

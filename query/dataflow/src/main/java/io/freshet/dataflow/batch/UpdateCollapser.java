@@ -32,18 +32,20 @@ public final class UpdateCollapser {
 
     /** A batch with the same sum, in which no insertion is retracted later. */
     public static RowBatch collapse(RowBatch batch) {
-        if (!hasRetraction(batch)) {
+        if (!retractsAfterInserting(batch)) {
             return batch;
         }
         UpdateCollapser telescope = new UpdateCollapser(batch);
         return telescope.cancel() ? telescope.remaining() : batch;
     }
 
-    private static boolean hasRetraction(RowBatch batch) {
+    private static boolean retractsAfterInserting(RowBatch batch) {
+        boolean hasInserted = false;
         for (RowBatch.Cursor cursor = batch.cursor(); cursor.next(); ) {
-            if (cursor.diff() < 0) {
+            if (cursor.diff() < 0 && hasInserted) {
                 return true;
             }
+            hasInserted |= cursor.diff() > 0;
         }
         return false;
     }

@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each change to the range of its key, or to all. What stays in this range goes the same way, so that it comes back in one chunk with what the others sent. */
 public final class ExchangeOperator extends Operator {
-    /** In place of a range's number. */
-    public static final int EVERY_RANGE = -1;
-
-    /** Takes a row that is bound for the same operator in a range. */
+    /** Takes rows that are bound for the same operator in some ranges. */
     @FunctionalInterface
     public interface Post {
-        void send(int range, long diff, byte[] row, int offset, int length);
+        /**
+         * Sends those whose count isn't 0.
+         *
+         * @param targets each row's range, or the number of ranges if it goes to all
+         */
+        void send(PackedRows rows, long[] diffs, int[] targets, int size);
     }
 
     private final int ranges;
@@ -69,26 +71,20 @@ public final class ExchangeOperator extends Operator {
             PackedRows packed = packing.pack(chunk, scratch);
             long[] diffs = repeats == null ? chunk.diffs() : repeats.merge(packed, chunk);
             for (int row = 0; row < chunk.size(); row++) {
-                if (diffs[row] != 0) {
-                    post.send(
-                            rangeOf(packed.hashes()[row]),
-                            diffs[row],
-                            packed.data(),
-                            packed.start(row),
-                            packed.length(row));
-                }
+                scratch.rows[row] = rangeOf(packed.hashes()[row]);
             }
+            post.send(packed, diffs, scratch.rows, chunk.size());
         }
     }
 
     private int rangeOf(long hash) {
         if (broadcast) {
-            return EVERY_RANGE;
+            return ranges;
         }
         if (hotHashes.isEmpty() || !hotHashes.contains(hash)) {
             return KeyRange.indexOf(hash, ranges);
         }
-        return copiesHot ? EVERY_RANGE : self;
+        return copiesHot ? ranges : self;
     }
 
     /** Takes what the same operator sent, in this range and others, as {@link Layout#decode} does. */

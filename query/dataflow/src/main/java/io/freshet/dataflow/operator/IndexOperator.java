@@ -78,7 +78,7 @@ public final class IndexOperator extends Operator {
             }
             PackedRows packed = packing.pack(chunk, scratch);
             if (isSearched() || !watchers.isEmpty()) {
-                rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
+                rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), packed.ends(), chunk.size());
             }
             Update update = new Update(chunk, packed, store(chunk, packed, scratch));
             for (int i = listeners.size() - 1; i >= 0; i--) {

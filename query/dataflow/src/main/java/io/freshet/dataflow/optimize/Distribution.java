@@ -29,6 +29,9 @@ final class Distribution {
      */
     private static final double MAX_LOCAL_GROUPS = 1000;
 
+    /** About a megabyte of them. */
+    private static final double MAX_CACHED_GROUPS = 16_000;
+
     /** Every stage costs each step a trip over the network, so what lies deeper than this runs in one range. */
     private static final int MAX_STAGE = 10;
 
@@ -172,17 +175,25 @@ final class Distribution {
         return joined(join, leftPlaced, rightPlaced, placementOf(leftPlaced));
     }
 
-    /** Where each range has hardly more than one row of a key, a partial aggregate would keep a group for nearly every row. So it follows the exchange. */
+    /**
+     * A partial aggregate follows the exchange where each range would keep a group for nearly every row, or more groups than its
+     * cache holds. Those would then be joined once for each range.
+     */
     private Node exchangeSide(Node side, List<Integer> key, OptionalDouble keyValues) {
         if (side.op() instanceof Op.Aggregate(List<Integer> groups, List<Fold> folds, boolean partial)
                 && partial
                 && placementOf(side).isEmpty()
                 && key.stream().allMatch(column -> column < groups.size())
-                && keyValues.orElse(0) * ranges > estimates.rows(side.input())) {
+                && (keyValues.orElse(0) * ranges > estimates.rows(side.input())
+ || keyValues.orElse(0) * groupsOfAKey(side.input(), groups, key) > MAX_CACHED_GROUPS)) {
             Node rows = exchange(side.input(), key.stream().map(groups::get).toList());
             return aggregate(new Op.Aggregate(groups, folds, false), rows);
         }
         return exchange(side, key);
+    }
+
+    private double groupsOfAKey(Node input, List<Integer> groups, List<Integer> key) {
+        return estimates.combinations(input, IntStream.range(0, groups.size()).filter(place -> !key.contains(place)).mapToObj(groups::get).toList());
     }
 
     /** Copying the small side leaves the big one where it is, so a hot key's rows stay spread over all ranges. */

@@ -56,7 +56,7 @@ final class HashedChanges extends Changes {
     @Override
     void add(ByteArrayList string, long diff) {
         if (crowd >= 2L * USUAL_CHAIN * buckets.length || buckets.length < firstBuckets) {
-            grow(Math.max(2, Math.ceilDiv(firstBuckets, buckets.length)));
+            grow(Math.max(2 * USUAL_CHAIN, Math.ceilDiv(firstBuckets, buckets.length)));
         }
         int hash = LayerCursor.prefixOf(string.elements(), string.size());
         int at = bucketOf(hash);

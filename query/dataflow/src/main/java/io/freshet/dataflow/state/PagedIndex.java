@@ -52,14 +52,14 @@ final class PagedIndex implements RowIndex, Tape.Part {
     }
 
     @Override
-    public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
+    public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int[] ends, int count) {
         heads.prefetch(keyHashes, count);
         if (followers.isCached()) {
             return;
         }
         long[] hashes = new long[count];
         for (int i = 0; i < count; i++) {
-            hashes[i] = Hashing.hash(rows, starts[i], starts[i + 1] - starts[i]);
+            hashes[i] = Hashing.hash(rows, starts[i], ends[i] - starts[i]);
         }
         followers.prefetch(hashes, count);
     }

@@ -17,8 +17,8 @@ public interface RowIndex {
     /** Hints that the first {@code count} of these hashes are about to be looked up. */
     void prefetch(long[] hashes, int count);
 
-    /** Hints that rows with these keys' hashes are about to be added. Row i lies from {@code starts[i]} to {@code starts[i + 1]}. */
-    void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count);
+    /** Hints that rows with these keys' hashes are about to be added. Row i lies from {@code starts[i]} to {@code ends[i]}. */
+    void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int[] ends, int count);
 
     /** Hints that a key seldom has more than one row, and is often sought several times in a pass. */
     default void expectRepeatedSearches() {}

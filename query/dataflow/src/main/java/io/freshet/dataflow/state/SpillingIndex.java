@@ -64,7 +64,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     }
 
     @Override
-    public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
+    public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int[] ends, int count) {
         if (isLogging()) {
             return;
         }
@@ -74,7 +74,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
             move(ROWS_MOVED_PER_ROW * count);
             bag.prefetch(keyHashes, count, false);
         }
-        hashed.prefetchRows(keyHashes, rows, starts, count);
+        hashed.prefetchRows(keyHashes, rows, starts, ends, count);
     }
 
     @Override

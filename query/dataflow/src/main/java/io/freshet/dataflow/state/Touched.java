@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  */
 public final class Touched {
     private static final int KEPT_CAPACITY = 1 << 14;
+    private static final int FETCHED_TOGETHER = 64;
 
     private final KeyedTable table;
     private final int slot;
@@ -33,6 +34,10 @@ public final class Touched {
     private byte[] noteData = row.data();
     private int noteStart;
     private int noteEnd;
+
+    /** Keeps the compiler from dropping the loads of {@link #fetchAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     /** @param slot a word of each entry that is for this alone */
     public Touched(KeyedTable table, int slot, StateStore store) {
@@ -66,6 +71,7 @@ public final class Touched {
     /** Takes the next entry, or gives {@link StateStore#NONE} when it is empty again. No other entry may be held or added meanwhile. */
     public int take() {
         if (taken < entries.size()) {
+            fetchAhead();
             int entry = takeListed();
             table.setWord(entry, slot, 0);
             return entry;
@@ -98,6 +104,17 @@ public final class Touched {
 
     public int noteEnd() {
         return noteEnd;
+    }
+
+    /** A big step's entries have left the cache by its flush, so their misses are made to overlap. */
+    private void fetchAhead() {
+        if (taken % FETCHED_TOGETHER == 0) {
+            long sum = 0;
+            for (int i = taken; i < Math.min(taken + FETCHED_TOGETHER, entries.size()); i++) {
+                sum += table.word(entries.getInt(i), slot);
+            }
+            fetched = sum;
+        }
     }
 
     private int takeListed() {

@@ -76,7 +76,7 @@ public final class BandJoinOperator extends Operator {
             return;
         }
         int offset = RowFormat.skip(packed.data(), readGroup(packed, row));
-        int length = packed.start(row + 1) - offset;
+        int length = packed.ends()[row] - offset;
         points.sortKey(values, row, Points.ANYWHERE, low);
         points.addSorted(group, low, packed.data(), offset, length, diff);
         intervals.containing(
@@ -96,7 +96,7 @@ public final class BandJoinOperator extends Operator {
         }
         long diff = chunk.diffs()[row];
         int offset = readGroup(packed, row);
-        int length = packed.start(row + 1) - offset;
+        int length = packed.ends()[row] - offset;
         intervals.add(group, low, high, packed.data(), offset, length, diff);
         points.between(
                 group,

@@ -70,7 +70,7 @@ final class Points {
     /** Hints that these entries are about to be added. */
     void prefetch(PackedRows entries, int count) {
         sortedKeys.makeRoom();
-        unsorted.prefetchRows(entries.hashes(), entries.data(), entries.starts(), count);
+        unsorted.prefetchRows(entries.hashes(), entries.data(), entries.starts(), entries.ends(), count);
     }
 
     /** Adds an entry unless it has no key or that may have intervals, and says whether it did. */
