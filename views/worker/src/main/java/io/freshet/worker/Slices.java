@@ -293,13 +293,7 @@ final class Slices {
         slice.input.forEach(chunk ->
                 byInput.computeIfAbsent(chunk.input(), _ -> new ArrayList<>()).add(chunk.rows()));
         slice.input.clear();
-        byInput.forEach((input, batches) -> {
-            RowBatch.Builder joined = RowBatch.builder();
-            if (batches.size() > 1) {
-                batches.forEach(joined::addAll);
-            }
-            slice.dataflow.feed(input, batches.size() > 1 ? joined.build() : batches.getFirst());
-        });
+        byInput.forEach((input, batches) -> slice.dataflow.feed(input, RowBatch.concat(batches)));
     }
 
     private static RangeDataflow fed(Slice slice, Moment step) {

@@ -35,7 +35,7 @@ final class StepInput {
     /** A big step is computed in passes of about this much input for each slice, and twice that at least. */
     private static final int SLICE_PASS_BYTES = 256 << 10;
 
-    private static final int MOST_PASSES_AHEAD = 6;
+    private static final int MOST_PASSES_AHEAD = 12;
 
     /** A read gives nothing until all of it is replayed, so a leap takes one for each of its seconds, up to so many. */
     private static final int MOST_READS_A_STEP = 32;

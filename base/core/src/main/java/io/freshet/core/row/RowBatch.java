@@ -1,5 +1,7 @@
 package io.freshet.core.row;
 
+import java.util.List;
+import java.nio.ByteBuffer;
 import io.freshet.core.Bytes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
@@ -16,6 +18,20 @@ public record RowBatch(int size, byte[] data) {
 
     public static Builder builder() {
         return new Builder();
+    }
+
+    /** The entries of all these, in order. */
+    public static RowBatch concat(List<RowBatch> batches) {
+        if (batches.size() == 1) {
+            return batches.getFirst();
+        }
+        ByteBuffer data = ByteBuffer.allocate(batches.stream().mapToInt(RowBatch::byteSize).reduce(0, Math::addExact));
+        int size = 0;
+        for (RowBatch batch : batches) {
+            data.put(batch.data);
+            size += batch.size;
+        }
+        return new RowBatch(size, data.array());
     }
 
     public boolean isEmpty() {

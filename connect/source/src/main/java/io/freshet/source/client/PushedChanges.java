@@ -53,6 +53,9 @@ final class PushedChanges implements SourceChanges.Reader {
     private final Deque<Read> reads = new ArrayDeque<>();
     private final Deque<LogWalk.Span> uncut = new ArrayDeque<>();
     private final Deque<Part> parts = new ArrayDeque<>();
+    /** Those of the oldest read's tasks that have ended. Their buffers have grown already. */
+    private final Deque<Projector> idleCutters = new ArrayDeque<>(0);
+
     private final Counter readsAlone;
     private @Nullable ReplicaStream own;
     private State state = State.WAITING;
@@ -161,8 +164,10 @@ final class PushedChanges implements SourceChanges.Reader {
         }
         Part part = new Part();
         parts.add(part);
+        Projector cutter = idleCutters.isEmpty() ? new Projector(selection) : idleCutters.removeLast();
         env.<Iterator<TableRows>>compute(
-                Pool.Priority.PROMPT, List.of(() -> cut(spans, new Projector(selection))), results -> {
+                Pool.Priority.PROMPT, List.of(() -> cut(spans, cutter)), results -> {
+                    idleCutters.add(cutter);
                     part.rows = results.getFirst();
                     advance();
                 });
@@ -174,6 +179,7 @@ final class PushedChanges implements SourceChanges.Reader {
     }
 
     private void complete() {
+        idleCutters.clear();
         state = State.WAITING;
         reads.removeFirst().sink.onComplete();
     }
