@@ -45,6 +45,8 @@ public final class SimNode {
     private int lossPercent;
     private int cpuPercent;
     private long longestOffloadNanos = 1_000_000;
+    private long taskNanos;
+    private long tasksRun;
 
     SimNode(Simulation simulation, String name, SplittableRandom random) {
         this.simulation = simulation;
@@ -162,6 +164,24 @@ public final class SimNode {
     /** Makes offloaded work, and so every sync, take up to this long. It starts at 1 ms. */
     public void setOffloadTime(Duration longest) {
         longestOffloadNanos = longest.toNanos();
+    }
+
+    /** Makes each task of its pool take this much longer. */
+    public void setTaskTime(Duration time) {
+        taskNanos = time.toNanos();
+    }
+
+    /** How many tasks its pools have run. */
+    public long tasksRun() {
+        return tasksRun;
+    }
+
+    long taskNanos() {
+        return taskNanos;
+    }
+
+    void countTask() {
+        tasksRun++;
     }
 
     /** Gives the machine so much of an ailment, as {@code freshet fault} does. 0 ends it. */

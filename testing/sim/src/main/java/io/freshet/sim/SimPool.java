@@ -25,6 +25,6 @@ final class SimPool implements Pool {
             case BULK -> 500_000;
             case SPARE -> 2_000_000;
         };
-        process.simulation.scheduler().add(process.draw(longestNanos), () -> process.run(name, task));
+        process.simulation.scheduler().add(process.draw(longestNanos) + process.node.taskNanos(), () -> process.run(name, () -> { process.node.countTask(); task.run(); }));
     }
 }

@@ -320,6 +320,12 @@ final class Scenario {
         return changes;
     }
 
+    /** Runs a statement that changes the catalog. */
+    Catalog execute(String sql) {
+        catalog = await(clients().controller().changeCatalog(define(sql)));
+        return catalog;
+    }
+
     ViewKind kindOf(ViewDef view) {
         return kinds.get(view.id());
     }
@@ -357,7 +363,7 @@ final class Scenario {
                 .toList();
     }
 
-    private TransactionResult.Effect commit(String source, Operation operation) {
+    TransactionResult.Effect commit(String source, Operation operation) {
         SourceWriter writer = SourceWriter.connect(auditor, source);
         TransactionResult result = sim.await(done -> writer.begin().commit(List.of(operation), done));
         writer.close();
