@@ -1,10 +1,10 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.batch.Chunk;
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.freshet.core.Bytes;
 import io.freshet.core.row.RowFormat;
+import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.PackedRows;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

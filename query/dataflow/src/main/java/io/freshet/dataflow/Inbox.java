@@ -1,9 +1,8 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.batch.Scratch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
-import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.Scratch;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -83,7 +82,9 @@ final class Inbox {
             for (Bundle bundle : bundles) {
                 IntArrayList blocks = bundle.blocks[exchange];
                 if (blocks != null) {
-                    try (Scratch scratch = Scratch.take()) { deliver(exchange, bundle.data, blocks, scratch, receiver); }
+                    try (Scratch scratch = Scratch.take()) {
+                        deliver(exchange, bundle.data, blocks, scratch, receiver);
+                    }
                 }
             }
         }

@@ -105,7 +105,8 @@ final class Outbox {
         }
         byte[] data = new byte[room];
         for (int block = 0; block < sizes.length; block++) {
-            sizes[block] = sizes[block] == 0 ? starts[block] : Blocks.putHeader(data, starts[block], exchange, sizes[block]);
+            sizes[block] =
+                    sizes[block] == 0 ? starts[block] : Blocks.putHeader(data, starts[block], exchange, sizes[block]);
         }
         return new Deal(data, starts, sizes);
     }

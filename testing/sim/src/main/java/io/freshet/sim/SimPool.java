@@ -25,6 +25,13 @@ final class SimPool implements Pool {
             case BULK -> 500_000;
             case SPARE -> 2_000_000;
         };
-        process.simulation.scheduler().add(process.draw(longestNanos) + process.node.taskNanos(), () -> process.run(name, () -> { process.node.countTask(); task.run(); }));
+        process.simulation
+                .scheduler()
+                .add(
+                        process.draw(longestNanos) + process.node.taskNanos(),
+                        () -> process.run(name, () -> {
+                            process.node.countTask();
+                            task.run();
+                        }));
     }
 }

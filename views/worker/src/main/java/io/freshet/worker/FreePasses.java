@@ -5,6 +5,7 @@ import io.freshet.runtime.Pool.Priority;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -18,20 +19,35 @@ final class FreePasses {
     private final Env env;
     private final SliceScheduler scheduler;
     private final SliceScheduler.Job pass;
+    private final IntPredicate hasRowsWaiting;
     private final Runnable onPass;
     private final Runnable done;
 
     /** For each slice, the input of the pass that it is at work on, and of those after. */
     private final List<Queue<List<StepInput.Chunk>>> queues;
 
+    private Priority priority = Priority.BULK;
     private int passes;
     private boolean hasEnded;
 
-    /** {@code onPass} runs on the loop whenever a slice has ended a pass. */
-    FreePasses(Env env, SliceScheduler scheduler, int slices, Pass pass, Runnable onPass, Runnable done) {
+    /**
+     * A job with no passes yet.
+     *
+     * @param hasRowsWaiting whether other slices have sent a slice something since its last pass
+     * @param onPass runs on the loop whenever a slice has ended a pass
+     */
+    FreePasses(
+            Env env,
+            SliceScheduler scheduler,
+            int slices,
+            Pass pass,
+            IntPredicate hasRowsWaiting,
+            Runnable onPass,
+            Runnable done) {
         this.env = env;
         this.scheduler = scheduler;
         this.pass = slice -> pass.work(slice, nextOf(slice));
+        this.hasRowsWaiting = hasRowsWaiting;
         this.onPass = onPass;
         this.done = done;
         this.queues = Stream.<Queue<List<StepInput.Chunk>>>generate(ArrayDeque::new)
@@ -50,15 +66,30 @@ final class FreePasses {
     }
 
     /** Gives every slice another pass, with its part of this input. */
-    synchronized void add(List<StepInput.Chunk> input, Priority priority) {
+    synchronized void add(List<StepInput.Chunk> input, Priority latest) {
+        priority = latest;
         passes++;
         for (int place = 0; place < queues.size(); place++) {
             int slice = place;
-            queues.get(slice)
-                    .add(input.stream().filter(chunk -> chunk.slice() == slice).toList());
-            if (queues.get(slice).size() == 1) {
-                env.pool().execute(priority, () -> work(slice));
+            enqueue(
+                    slice,
+                    input.stream().filter(chunk -> chunk.slice() == slice).toList());
+        }
+    }
+
+    /** What the slowest slices send would otherwise pile up for the pass in lockstep. */
+    private synchronized void occupyIdleSlices() {
+        for (int slice = 0; slice < queues.size(); slice++) {
+            if (queues.get(slice).isEmpty() && hasRowsWaiting.test(slice)) {
+                enqueue(slice, List.of());
             }
+        }
+    }
+
+    private void enqueue(int slice, List<StepInput.Chunk> input) {
+        queues.get(slice).add(input);
+        if (queues.get(slice).size() == 1) {
+            env.pool().execute(priority, () -> work(slice));
         }
     }
 
@@ -92,6 +123,7 @@ final class FreePasses {
             scheduler.endingOf(done).run();
         } else if (!scheduler.hasFailed()) {
             onPass.run();
+            occupyIdleSlices();
         }
     }
 }

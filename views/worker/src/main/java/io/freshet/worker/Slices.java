@@ -125,6 +125,7 @@ final class Slices {
                 scheduler,
                 count,
                 (place, input) -> freePass(slices.get(place), first.moment(), input),
+                place -> slices.get(place).received.stream().anyMatch(rows -> !rows.isEmpty()),
                 onPass,
                 done);
         freePasses.add(first.chunks(), priority);

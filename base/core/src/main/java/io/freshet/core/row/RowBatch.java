@@ -1,10 +1,10 @@
 package io.freshet.core.row;
 
-import java.util.List;
-import java.nio.ByteBuffer;
 import io.freshet.core.Bytes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Rows with signed counts, packed in one array: the unit of every delta, snapshot and result. An entry is its count
@@ -25,7 +25,8 @@ public record RowBatch(int size, byte[] data) {
         if (batches.size() == 1) {
             return batches.getFirst();
         }
-        ByteBuffer data = ByteBuffer.allocate(batches.stream().mapToInt(RowBatch::byteSize).reduce(0, Math::addExact));
+        ByteBuffer data = ByteBuffer.allocate(
+                batches.stream().mapToInt(RowBatch::byteSize).reduce(0, Math::addExact));
         int size = 0;
         for (RowBatch batch : batches) {
             data.put(batch.data);

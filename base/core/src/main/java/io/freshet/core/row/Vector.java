@@ -1,9 +1,8 @@
 package io.freshet.core.row;
 
-import io.freshet.core.row.RowFormat;
-import io.freshet.core.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.SqlError;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;

@@ -165,12 +165,11 @@ final class PushedChanges implements SourceChanges.Reader {
         Part part = new Part();
         parts.add(part);
         Projector cutter = idleCutters.isEmpty() ? new Projector(selection) : idleCutters.removeLast();
-        env.<Iterator<TableRows>>compute(
-                Pool.Priority.PROMPT, List.of(() -> cut(spans, cutter)), results -> {
-                    idleCutters.add(cutter);
-                    part.rows = results.getFirst();
-                    advance();
-                });
+        env.<Iterator<TableRows>>compute(Pool.Priority.PROMPT, List.of(() -> cut(spans, cutter)), results -> {
+            idleCutters.add(cutter);
+            part.rows = results.getFirst();
+            advance();
+        });
     }
 
     private static Iterator<TableRows> cut(List<LogWalk.Span> spans, Projector projector) {

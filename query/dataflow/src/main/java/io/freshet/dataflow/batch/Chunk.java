@@ -1,9 +1,9 @@
 package io.freshet.dataflow.batch;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import io.freshet.core.Check;
 import io.freshet.core.row.Vector;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,11 @@
 package io.freshet.dataflow.batch;
 
-import io.freshet.core.row.Allowance;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.util.Arrays;
-import io.freshet.core.row.RowFormat;
 import io.freshet.core.Bytes;
 import io.freshet.core.Hashing;
-import io.freshet.core.row.Vector;
+import io.freshet.core.row.Allowance;
+import io.freshet.core.row.RowFormat;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
 
 /** Some columns of a chunk as encoded rows, each beginning with a hashed key. The buffers are used again. */
 public final class PackedRows {

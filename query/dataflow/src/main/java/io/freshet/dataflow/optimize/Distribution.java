@@ -185,7 +185,7 @@ final class Distribution {
                 && placementOf(side).isEmpty()
                 && key.stream().allMatch(column -> column < groups.size())
                 && (keyValues.orElse(0) * ranges > estimates.rows(side.input())
- || keyValues.orElse(0) * groupsOfAKey(side.input(), groups, key) > MAX_CACHED_GROUPS)) {
+                        || keyValues.orElse(0) * groupsOfAKey(side.input(), groups, key) > MAX_CACHED_GROUPS)) {
             Node rows = exchange(side.input(), key.stream().map(groups::get).toList());
             return aggregate(new Op.Aggregate(groups, folds, false), rows);
         }
@@ -193,7 +193,12 @@ final class Distribution {
     }
 
     private double groupsOfAKey(Node input, List<Integer> groups, List<Integer> key) {
-        return estimates.combinations(input, IntStream.range(0, groups.size()).filter(place -> !key.contains(place)).mapToObj(groups::get).toList());
+        return estimates.combinations(
+                input,
+                IntStream.range(0, groups.size())
+                        .filter(place -> !key.contains(place))
+                        .mapToObj(groups::get)
+                        .toList());
     }
 
     /** Copying the small side leaves the big one where it is, so a hot key's rows stay spread over all ranges. */

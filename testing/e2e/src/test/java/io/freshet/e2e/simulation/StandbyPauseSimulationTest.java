@@ -1,24 +1,24 @@
 package io.freshet.e2e.simulation;
 
-import java.util.function.Predicate;
-import java.util.LinkedHashMap;
-import io.freshet.plan.TableDef;
-import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.source.Operation;
-import java.util.stream.LongStream;
-import io.freshet.expr.Exprs;
-import io.freshet.runtime.config.Role;
-import io.freshet.plan.ViewDef;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
+import io.freshet.source.Operation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,35 +27,44 @@ class StandbyPauseSimulationTest {
     private static final long ROWS = 100_000;
     private static final int SLICES = 8;
 
-    private final Scenario scenario = new Scenario(1, 1, config -> config.withSetting("storage.memory_bytes", 1 << 20)
-            .withSetting("consensus.checkpoint_bytes", 1 << 30)
-            .withSetting("worker.checkpoint_rows", 1 << 30)
-            .withSetting("placement.patience_ms", 100_000)
-            .withSetting("placement.min_ranges", 1)
-            .withSetting("placement.slices", SLICES));
+    private final Scenario scenario = new Scenario(
+            1,
+            1,
+            config -> config.withSetting("storage.memory_bytes", 1 << 20)
+                    .withSetting("consensus.checkpoint_bytes", 1 << 30)
+                    .withSetting("worker.checkpoint_rows", 1 << 30)
+                    .withSetting("placement.patience_ms", 100_000)
+                    .withSetting("placement.min_ranges", 1)
+                    .withSetting("placement.slices", SLICES));
     private final Simulation sim = scenario.sim;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aStandbyThatLeftOffInMidStepCanTakeOver(boolean holderFinishes) {
         ViewDef view = createTheOnlyView();
-        List<SimNode> workers = sim.config().names(Role.WORKER).stream().map(sim::node).toList();
- workers.forEach(worker -> worker.setTaskTime(Duration.ofMillis(30)));
-        SimNode holder = sim.node(scenario.clients().controller().workers(view.id()).getFirst());
+        List<SimNode> workers =
+                sim.config().names(Role.WORKER).stream().map(sim::node).toList();
+        workers.forEach(worker -> worker.setTaskTime(Duration.ofMillis(30)));
+        SimNode holder =
+                sim.node(scenario.clients().controller().workers(view.id()).getFirst());
         long holdersTasks = holder.tasksRun();
         Map<SimNode, Long> others = new LinkedHashMap<>();
-        workers.stream().filter(worker -> !worker.equals(holder)).forEach(worker -> others.put(worker, worker.tasksRun()));
+        workers.stream()
+                .filter(worker -> !worker.equals(holder))
+                .forEach(worker -> others.put(worker, worker.tasksRun()));
         Predicate<SimNode> hasBegun = worker -> worker.tasksRun() > others.getOrDefault(worker, 0L) + SLICES;
 
         RowBatch.Builder rows = RowBatch.builder();
-        LongStream.rangeClosed(1, ROWS).forEach(id -> rows.add(1, new RowBuilder().addWord(id).addWord(id)));
-        TableDef table = scenario.clients().controller().catalog().table("a", "bulk").orElseThrow();
+        LongStream.rangeClosed(1, ROWS)
+                .forEach(id -> rows.add(1, new RowBuilder().addWord(id).addWord(id)));
+        TableDef table =
+                scenario.clients().controller().catalog().table("a", "bulk").orElseThrow();
         scenario.commit("a", new Operation.Load(table, rows.build()));
         sim.runUntil(() -> holder.tasksRun() > holdersTasks + SLICES);
         holder.pause();
         sim.runUntil(() -> others.keySet().stream().anyMatch(hasBegun));
- SimNode standby = others.keySet().stream().filter(hasBegun).findFirst().orElseThrow();
- holder.setTaskTime(Duration.ofMillis(120));
+        SimNode standby = others.keySet().stream().filter(hasBegun).findFirst().orElseThrow();
+        holder.setTaskTime(Duration.ofMillis(120));
         holder.resume();
 
         sim.runFor(Duration.ofMillis(130));
@@ -80,7 +89,8 @@ class StandbyPauseSimulationTest {
         scenario.loaded = false;
         scenario.subscribers.forEach(each -> scenario.execute("DROP MATERIALIZED VIEW " + each.view.name()));
         scenario.execute("CREATE TABLE a.bulk (id int PRIMARY KEY, v int)");
-        ViewDef view = scenario.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*), coalesce(sum(v), 0) FROM a.bulk")
+        ViewDef view = scenario.execute(
+                        "CREATE MATERIALIZED VIEW total AS SELECT count(*), coalesce(sum(v), 0) FROM a.bulk")
                 .view("total")
                 .orElseThrow();
         sim.runUntil(() -> scenario.clients().controller().isSettled(view.id()));
@@ -91,6 +101,7 @@ class StandbyPauseSimulationTest {
     private Map<List<Long>, Long> rowsOf(ViewDef view) {
         return History.accumulate(
                 new HashMap<>(),
-                scenario.await(scenario.clients().mirror.read(view, Exprs.TRUE, Frontier.EMPTY)).rows());
+                scenario.await(scenario.clients().mirror.read(view, Exprs.TRUE, Frontier.EMPTY))
+                        .rows());
     }
 }
