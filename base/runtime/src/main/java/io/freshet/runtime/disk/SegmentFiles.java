@@ -20,6 +20,9 @@ final class SegmentFiles {
     private long unwrittenBytes;
     private long lastWrittenKey;
 
+    /** The size of all segments but the last, or -1 if one has come or gone since it was added up. */
+    private long earlierBytes = -1;
+
     SegmentFiles(Disk disk, String folder, int segmentBytes, int compressedFromBytes) {
         this.disk = disk;
         this.folder = folder;
@@ -46,7 +49,10 @@ final class SegmentFiles {
     }
 
     long sizeBytes() {
-        return segments.values().stream().mapToLong(Segment::size).sum();
+        if (earlierBytes < 0) {
+            earlierBytes = segments.headMap(segments.lastKey()).values().stream().mapToLong(Segment::size).sum();
+        }
+        return earlierBytes + last().size();
     }
 
     void append(Entry entry) {
@@ -137,12 +143,14 @@ final class SegmentFiles {
 
     private void openSegment(long baseKey) {
         segments.put(baseKey, new Segment(baseKey, disk.open(path(baseKey))));
+        earlierBytes = -1;
     }
 
     private void delete(Segment segment) {
         segment.close();
         disk.delete(path(segment.baseKey()));
         segments.remove(segment.baseKey());
+        earlierBytes = -1;
     }
 
     private String path(long baseKey) {

@@ -12,13 +12,21 @@ public final class HealthMeter {
     /** Added to both sides of the slowdown, so that an idle loop's ordinary lateness is a small one. */
     private static final double SLACK_NANOS = 3e6;
 
+    /** Reading the excuses costs several times as much as the rest of a sample. One this good needs none. */
+    private static final double HARMLESS_SLOWDOWN = 2;
+
+    /** They are read this often all the same, or old ones would cover a new delay. */
+    private static final Duration EXCUSES_PERIOD = Duration.ofMillis(500);
+
     private final Env env;
     private final BooleanSupplier isAtWork;
     private final LossMeter losses;
     private final RecentMedian slowdown = new RecentMedian(9, 1);
     private final RecentMedian syncMillis = new RecentMedian(5, 0);
     private long dueNanos;
-    private long ownNanos;
+    private long cpuNanos;
+    private long excusedNanos;
+    private long excusesReadNanos;
     private long busyNanos;
     private long lossesReadNanos;
     private boolean isSyncing;
@@ -36,7 +44,9 @@ public final class HealthMeter {
         this.losses = new LossMeter(env);
         this.dueNanos = env.nanoTime();
         this.lossesReadNanos = dueNanos;
-        this.ownNanos = env.cpuNanos() + env.excusedNanos();
+        this.excusesReadNanos = dueNanos;
+        this.cpuNanos = env.cpuNanos();
+        this.excusedNanos = env.excusedNanos();
         this.busyNanos = env.busyNanos();
         sample();
     }
@@ -62,11 +72,16 @@ public final class HealthMeter {
     /** A loop is kept from its core in the middle of its work, or when it should wake. Lateness that its own work explains doesn't count. */
     private void sample() {
         long now = env.nanoTime();
-        long own = env.cpuNanos() + env.excusedNanos() - ownNanos;
+        long cpu = env.cpuNanos() - cpuNanos;
         long busy = env.busyNanos() - busyNanos;
-        ownNanos += own;
+        cpuNanos += cpu;
         busyNanos += busy;
-        double sample = Math.max(1, (Math.max(busy, now - dueNanos) + SLACK_NANOS) / (own + SLACK_NANOS));
+        double taken = Math.max(busy, now - dueNanos) + SLACK_NANOS;
+        double own = cpu + SLACK_NANOS;
+        if (taken > HARMLESS_SLOWDOWN * own || now - excusesReadNanos >= EXCUSES_PERIOD.toNanos()) {
+            own += takeExcusedNanos(now);
+        }
+        double sample = Math.max(1, taken / own);
         slowdown.add(sample);
         // The sicker a loop is, the fewer samples it gets to take.
         if (now - dueNanos >= 2 * PERIOD.toNanos()) {
@@ -84,5 +99,12 @@ public final class HealthMeter {
         Duration period = isAtWork.getAsBoolean() || health.isSuspect() ? PERIOD : LONG_PERIOD;
         dueNanos = now + period.toNanos();
         env.schedule(period, this::sample);
+    }
+
+    private long takeExcusedNanos(long now) {
+        long excused = env.excusedNanos() - excusedNanos;
+        excusedNanos += excused;
+        excusesReadNanos = now;
+        return excused;
     }
 }
