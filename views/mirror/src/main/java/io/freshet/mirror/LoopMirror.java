@@ -49,8 +49,9 @@ public final class LoopMirror implements Mirror {
     }
 
     @Override
-    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast) {
-        return read(view, filter, wanted, atLeast, null);
+    public CompletableFuture<ViewRows> read(
+            ViewDef view, Expr filter, Wanted wanted, Frontier atLeast, @Nullable Env reader) {
+        return read(view, filter, wanted, atLeast, null, reader);
     }
 
     @Override
@@ -129,7 +130,12 @@ public final class LoopMirror implements Mirror {
     }
 
     private CompletableFuture<ViewRows> read(
-            ViewDef view, Expr condition, Wanted wanted, Frontier atLeast, @Nullable Moment pinned) {
+            ViewDef view,
+            Expr condition,
+            Wanted wanted,
+            Frontier atLeast,
+            @Nullable Moment pinned,
+            @Nullable Env reader) {
         Filter filter;
         try {
             filter = Filter.compile(view, condition);
@@ -138,7 +144,15 @@ public final class LoopMirror implements Mirror {
         }
         ViewRef ref = ViewRef.of(view);
         ShardFeeds loop = loops.of(ref);
-        Read read = new Read(view, condition, filter, wanted, atLeast, pinned, new CompletableFuture<>());
+        Read read = new Read(
+                view,
+                condition,
+                filter,
+                wanted,
+                atLeast,
+                pinned,
+                reader == null ? loop.env() : reader,
+                new CompletableFuture<>());
         loop.env().execute(() -> loop.of(ref).submit(ref, filter.keyColumns(), read));
         return read.answer();
     }
@@ -161,7 +175,7 @@ public final class LoopMirror implements Mirror {
                                 + moment.frontier().sources()));
             }
             Moment own = moment.restrict(view.sources());
-            return LoopMirror.this.read(view, filter, wanted, own.frontier(), own);
+            return LoopMirror.this.read(view, filter, wanted, own.frontier(), own, null);
         }
 
         @Override

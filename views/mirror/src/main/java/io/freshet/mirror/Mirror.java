@@ -8,9 +8,11 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Access;
 import io.freshet.plan.read.Wanted;
+import io.freshet.runtime.Env;
 import io.freshet.store.ViewStatus;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and subscriptions. Futures complete on the mirror's threads, so hop to your own before doing any work. They
@@ -35,7 +37,12 @@ public interface Mirror {
     }
 
     /** The same, but rows that are not {@code wanted} may be left out. They come in no particular order. */
-    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast);
+    default CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast) {
+        return read(view, filter, wanted, atLeast, null);
+    }
+
+    /** The same, but the rows may be looked up on the {@code reader}'s loop. Readers have many loops, and a view has one. */
+    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast, @Nullable Env reader);
 
     /** How such a read would find its rows now. It waits as a read does until the mirror has the view. */
     CompletableFuture<ViewContents.Outlook> explain(ViewDef view, Expr filter, Wanted wanted);

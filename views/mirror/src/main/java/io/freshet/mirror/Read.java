@@ -15,6 +15,7 @@ import io.freshet.mirror.follow.Request;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
+import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A read that waits for its view to cover a frontier.
  *
  * @param pinned the moment to read at, with that frontier; or null for the view's latest
+ * @param reader the loop on which its rows are looked up
  */
 record Read(
         ViewDef definition,
@@ -31,6 +33,7 @@ record Read(
         Wanted wanted,
         Frontier atLeast,
         @Nullable Moment pinned,
+        Env reader,
         CompletableFuture<ViewRows> answer)
         implements Request {
     @Override
@@ -46,7 +49,7 @@ record Read(
             }
             case Past.Known(Changes later) -> {
                 CompletableFuture<List<RowBatch>> rows =
-                        view.contents().read(condition, filter, wanted, later, () -> !answer.isDone());
+                        view.contents().read(condition, filter, wanted, later, reader, () -> !answer.isDone());
                 if (rows == null) {
                     return false;
                 }

@@ -50,7 +50,9 @@ final class SegmentFiles {
 
     long sizeBytes() {
         if (earlierBytes < 0) {
-            earlierBytes = segments.headMap(segments.lastKey()).values().stream().mapToLong(Segment::size).sum();
+            earlierBytes = segments.headMap(segments.lastKey()).values().stream()
+                    .mapToLong(Segment::size)
+                    .sum();
         }
         return earlierBytes + last().size();
     }

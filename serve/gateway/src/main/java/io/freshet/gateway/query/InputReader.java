@@ -388,7 +388,12 @@ final class InputReader {
     private CompletableFuture<ViewRows> askMirror(Input.View input, Expr filter, Snapshot.@Nullable Pinned at) {
         return at == null
                 ? cluster.mirror()
-                        .read(input.view(), filter, input.wanted(limit), cluster.atLeast(names, scope.minFrontier()))
+                        .read(
+                                input.view(),
+                                filter,
+                                input.wanted(limit),
+                                cluster.atLeast(names, scope.minFrontier()),
+                                cluster.env())
                 : at.pin().read(input.view(), filter, input.wanted(limit));
     }
 

@@ -55,15 +55,24 @@ public record Query(
     public CompletableFuture<List<RowBatch>> run(Env env, BooleanSupplier isWanted) {
         return runIfLight(env).orElseGet(() -> {
             CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
-            env.offloadBulk(() -> attemptInTurn(env, isWanted), done -> {
-                if (done.isCompletedExceptionally()) {
-                    result.completeExceptionally(done.exceptionNow());
-                } else {
-                    result.complete(done.resultNow());
-                }
-            });
+            env.offloadBulk(() -> attemptInTurn(env, isWanted), done -> pass(done, result));
             return result;
         });
+    }
+
+    /** The same on any loop. Runs never change, so the mirror can go on meanwhile. */
+    CompletableFuture<List<RowBatch>> runOn(Env loop, BooleanSupplier isWanted) {
+        if (loop.inLoop()) {
+            return run(loop, isWanted);
+        }
+        CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
+        loop.execute(() -> pass(run(loop, isWanted), result));
+        return result;
+    }
+
+    private static <T> void pass(CompletableFuture<T> from, CompletableFuture<T> to) {
+        var _ = from.handle(
+                (value, failure) -> failure == null ? to.complete(value) : to.completeExceptionally(failure));
     }
 
     /** The outcome, if it can be had in about a millisecond. */

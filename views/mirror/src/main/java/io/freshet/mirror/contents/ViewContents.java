@@ -85,11 +85,11 @@ public final class ViewContents {
     }
 
     /**
-     * Starts a read of the rows as they were before the {@code later} changes, as {@link Query#run} does. Returns null if it must
+     * Starts a read of the rows as they were before the {@code later} changes, as {@link Query#runOn} does. Returns null if it must
      * wait for rows to be sorted or indexed.
      */
     public @Nullable CompletableFuture<List<RowBatch>> read(
-            Expr condition, Filter filter, Wanted wanted, Changes later, BooleanSupplier isWanted) {
+            Expr condition, Filter filter, Wanted wanted, Changes later, Env reader, BooleanSupplier isWanted) {
         if (!rows.settle(filter)) {
             return null;
         }
@@ -112,7 +112,7 @@ public final class ViewContents {
                 return null;
             }
         }
-        return new Query(filter, candidates(filter), later, path).run(env, isWanted);
+        return new Query(filter, candidates(filter), later, path).runOn(reader, isWanted);
     }
 
     /** Null while such a read would wait for rows to be sorted. */

@@ -52,10 +52,11 @@ public final class ForwardingMirror implements Mirror {
     }
 
     @Override
-    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted, Frontier atLeast) {
+    public CompletableFuture<ViewRows> read(
+            ViewDef view, Expr filter, Wanted wanted, Frontier atLeast, @Nullable Env reader) {
         return isLocal(view)
-                ? local.read(view, filter, wanted, atLeast)
-                : forward(view, filter, wanted, atLeast, null, () -> local.read(view, filter, wanted, atLeast));
+                ? local.read(view, filter, wanted, atLeast, reader)
+                : forward(view, filter, wanted, atLeast, null, () -> local.read(view, filter, wanted, atLeast, reader));
     }
 
     @Override

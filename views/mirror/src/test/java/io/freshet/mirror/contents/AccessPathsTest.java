@@ -59,6 +59,7 @@ class AccessPathsTest {
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
     private final Env env = sim.tool("gateway");
+    private final Env reader = env.fork("reader");
     private final List<ViewContents> views = new ArrayList<>();
     private final List<byte[]> rows = new ArrayList<>();
     private final List<List<SortKey>> orders = new ArrayList<>();
@@ -146,7 +147,7 @@ class AccessPathsTest {
     private CompletableFuture<List<RowBatch>> answer(
             ViewContents contents, Expr condition, Wanted wanted, Changes later) {
         CompletableFuture<List<RowBatch>> answer;
-        while ((answer = contents.read(condition, Filter.compile(VIEW, condition), wanted, later, () -> true))
+        while ((answer = contents.read(condition, Filter.compile(VIEW, condition), wanted, later, reader, () -> true))
                 == null) {
             sim.runFor(Duration.ofMillis(1));
         }
