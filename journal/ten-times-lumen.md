@@ -28,6 +28,10 @@ The zone's return then cost more than its loss. So, again in one start:
 11. What does one copy cost on this build, with as many clients to a gateway as ten will have?
 12. Does one copy at full load stay within 2 s while a machine is silent for good, and its nodes are placed elsewhere?
 
+It cost more still, with the leaders' loops half idle. Only machines with links of their own can show the next:
+
+13. Which links carry the bytes when a zone returns, and is it its gateways or its voters and replicas that hurt?
+
 ## The runs
 
 One of each, in order, in 564 core-hours. [Another entry](runs-at-scale.md) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**

@@ -14,9 +14,13 @@ final class Arrivals {
     /** A login's work comes some round trips later, so turns that are still empty must not let everybody in. */
     private static final Duration GAP = Duration.ofMillis(5);
 
+    /** A busy loop's turns outlast the gap. It makes up for so many, or its clients would give up waiting and try the next gateway. */
+    private static final int MOST_GAPS_A_TURN = 4;
+
     private final Env loop;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private int admitted;
+ private int allowed = AT_A_TIME;
 
     Arrivals(Env loop) {
         this.loop = loop;
@@ -31,9 +35,11 @@ final class Arrivals {
     }
 
     private void admit() {
-        while (admitted < AT_A_TIME && !waiting.isEmpty()) {
+        while (admitted < allowed && !waiting.isEmpty()) {
             if (admitted++ == 0) {
-                loop.schedule(GAP, () -> {
+                long since = loop.nanoTime();
+ loop.schedule(GAP, () -> {
+ allowed = Math.clamp(AT_A_TIME * (loop.nanoTime() - since) / GAP.toNanos(), AT_A_TIME, MOST_GAPS_A_TURN * AT_A_TIME);
                     admitted = 0;
                     admit();
                 });

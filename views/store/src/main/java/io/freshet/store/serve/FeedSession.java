@@ -1,5 +1,6 @@
 package io.freshet.store.serve;
 
+import io.freshet.runtime.Env;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Link;
 import io.freshet.store.protocol.Feed;
@@ -45,17 +46,19 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     private final LiveFollowers live = new LiveFollowers();
     /** Those that may have bulk to send, in turn. */
     private final SequencedSet<Follower> busy = new LinkedHashSet<>();
-    /** Those that wait for {@link ReplayTurns} instead. */
+    /** Those that wait for the {@link ReplayPace} instead. */
     private final SequencedSet<Follower> farBehind = new LinkedHashSet<>();
 
     /** Those whose view has no version to give them yet. */
     private final SequencedSet<Follower> stalled = new LinkedHashSet<>();
 
-    private int credit;
+    private final ReplayPace replays;
+private int credit;
 
-    FeedSession(Leadership leadership, Link<Feed.Event> link, Consumer<FeedSession> onClosed) {
+    FeedSession(Env env, Leadership leadership, Link<Feed.Event> link, Consumer<FeedSession> onClosed) {
         this.leadership = leadership;
         this.link = link;
+ this.replays = new ReplayPace(env, this::pump);
         this.onClosed = onClosed;
     }
 
@@ -90,7 +93,10 @@ final class FeedSession implements Link.Listener<Feed.Request> {
                 }
             }
             case Feed.Confirm _ -> leadership.confirm(link, () -> link.send(new Feed.Confirmed()));
-            case Feed.Consumed _ -> credit++;
+            case Feed.Consumed _ -> {
+ credit++;
+ replays.consumed();
+}
             case Feed.Summed(int handle) -> {
                 Follower follower = byHandle.get(handle);
                 if (follower != null) {
@@ -194,13 +200,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         }
     }
 
-    /** Sends one bulk to the views that are far behind. */
-    void replaySome() {
-        if (maySend(farBehind)) {
-            sendBulk(farBehind);
-            pump();
-        }
-    }
+    
 
     private void pump() {
         while (maySend(busy)) {
@@ -209,8 +209,11 @@ final class FeedSession implements Link.Listener<Feed.Request> {
                 busy.addLast(busy.getFirst());
             }
         }
-        if (maySend(farBehind)) {
-            leadership.replayTurns().request(this);
+        if (replays.isDue() && maySend(farBehind)) {
+            if (sendBulk(farBehind)) {
+                replays.sent(MAX_BULKS_IN_FLIGHT - credit);
+            }
+            pump();
         }
     }
 
@@ -218,19 +221,19 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         return credit > 0 && !queue.isEmpty() && link.isOpen() && link.isWritable();
     }
 
-    private void sendBulk(SequencedSet<Follower> queue) {
+    private boolean sendBulk(SequencedSet<Follower> queue) {
         List<Feed.Item> items;
         try {
             items = nextBulk(queue);
         } catch (HistoryFile.GoneException _) {
             // The mirror has stood still for long. It connects again, and is then offered only what is kept.
             close();
-            return;
-        }
+ return false; }
         if (!items.isEmpty()) {
             credit--;
             link.send(new Feed.Bulk(items));
         }
+ return !items.isEmpty();
     }
 
     private List<Feed.Item> nextBulk(SequencedSet<Follower> queue) {

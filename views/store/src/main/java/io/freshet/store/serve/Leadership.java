@@ -44,7 +44,7 @@ public final class Leadership implements ShardListener {
     private final Shard shard;
     private final Audit audit;
     private final Room room;
-    private final ReplayTurns replayTurns;
+    
     private final LeaseExpiry expiry;
     private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
@@ -68,7 +68,7 @@ public final class Leadership implements ShardListener {
         this.group = group;
         this.shard = shard;
         this.audit = new Audit(env.metrics());
-        this.replayTurns = new ReplayTurns(env);
+        
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.stoppedViews = new StoppedViews(group, shard, this::propose);
@@ -89,9 +89,7 @@ public final class Leadership implements ShardListener {
         }
     }
 
-    ReplayTurns replayTurns() {
-        return replayTurns;
-    }
+    
 
     /** The term is over. The group closes the sessions. */
     public void end() {
@@ -113,7 +111,7 @@ public final class Leadership implements ShardListener {
         if (isSealed()) {
             return holdUntilReopened(link);
         }
-        FeedSession session = new FeedSession(this, link, feeds::remove);
+        FeedSession session = new FeedSession(env, this, link, feeds::remove);
         feeds.add(session);
         confirm(link, session::begin);
         return session;
