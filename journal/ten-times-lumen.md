@@ -32,6 +32,11 @@ It cost more still, with the leaders' loops half idle. Only machines with links 
 
 13. Which links carry the bytes when a zone returns, and is it its gateways or its voters and replicas that hurt?
 
+And at full size, which takes 300 and 360 cores:
+
+14. Do 1,000 workers form in a minute, and keep a p99 of 300 ms under views that need half of them?
+15. Are a billion rows' answers right, and how much memory do they take now?
+
 ## The runs
 
 One of each, in order, in 564 core-hours. [Another entry](runs-at-scale.md) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**
