@@ -20,7 +20,7 @@ final class Arrivals {
     private final Env loop;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private int admitted;
- private int allowed = AT_A_TIME;
+    private int allowed = AT_A_TIME;
 
     Arrivals(Env loop) {
         this.loop = loop;
@@ -38,8 +38,11 @@ final class Arrivals {
         while (admitted < allowed && !waiting.isEmpty()) {
             if (admitted++ == 0) {
                 long since = loop.nanoTime();
- loop.schedule(GAP, () -> {
- allowed = Math.clamp(AT_A_TIME * (loop.nanoTime() - since) / GAP.toNanos(), AT_A_TIME, MOST_GAPS_A_TURN * AT_A_TIME);
+                loop.schedule(GAP, () -> {
+                    allowed = Math.clamp(
+                            AT_A_TIME * (loop.nanoTime() - since) / GAP.toNanos(),
+                            AT_A_TIME,
+                            MOST_GAPS_A_TURN * AT_A_TIME);
                     admitted = 0;
                     admit();
                 });

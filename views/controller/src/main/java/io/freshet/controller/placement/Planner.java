@@ -50,6 +50,9 @@ public final class Planner {
 
     private static final int WORKERS_A_REBUILD = 4;
 
+    /** Seating ninety groups among a thousand workers in one round held the leader up until it was deposed, and then each successor. */
+    private static final int NEW_GROUPS_A_ROUND = 10;
+
     /** An examination looks at every worker, so each so many of them space examinations out. */
     private static final int WORKERS_AN_EXAMINATION = 200;
 
@@ -162,9 +165,10 @@ public final class Planner {
                     isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(births.waited(view, now))));
             situation.groups().forEach(group -> rehouse(group, placed));
             List<Group> replaced = new ArrayList<>();
-            waitingViews(placed)
-                    .forEach((sources, views) ->
-                            placeNew(sources, views, active.getOrDefault(sources, List.of()), replaced));
+            waitingViews(placed).entrySet().stream()
+                    .limit(NEW_GROUPS_A_ROUND)
+                    .forEach(each -> placeNew(
+                            each.getKey(), each.getValue(), active.getOrDefault(each.getKey(), List.of()), replaced));
             active.forEach((sources, groups) -> {
                 groups.removeAll(replaced);
                 maintain(sources, groups);

@@ -1,7 +1,7 @@
 package io.freshet.store.serve;
 
-import io.freshet.runtime.Env;
 import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.protocol.FencingToken;
@@ -53,12 +53,12 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     private final SequencedSet<Follower> stalled = new LinkedHashSet<>();
 
     private final ReplayPace replays;
-private int credit;
+    private int credit;
 
     FeedSession(Env env, Leadership leadership, Link<Feed.Event> link, Consumer<FeedSession> onClosed) {
         this.leadership = leadership;
         this.link = link;
- this.replays = new ReplayPace(env, this::pump);
+        this.replays = new ReplayPace(env, this::pump);
         this.onClosed = onClosed;
     }
 
@@ -94,9 +94,9 @@ private int credit;
             }
             case Feed.Confirm _ -> leadership.confirm(link, () -> link.send(new Feed.Confirmed()));
             case Feed.Consumed _ -> {
- credit++;
- replays.consumed();
-}
+                credit++;
+                replays.consumed();
+            }
             case Feed.Summed(int handle) -> {
                 Follower follower = byHandle.get(handle);
                 if (follower != null) {
@@ -200,8 +200,6 @@ private int credit;
         }
     }
 
-    
-
     private void pump() {
         while (maySend(busy)) {
             sendBulk(busy);
@@ -228,12 +226,13 @@ private int credit;
         } catch (HistoryFile.GoneException _) {
             // The mirror has stood still for long. It connects again, and is then offered only what is kept.
             close();
- return false; }
+            return false;
+        }
         if (!items.isEmpty()) {
             credit--;
             link.send(new Feed.Bulk(items));
         }
- return !items.isEmpty();
+        return !items.isEmpty();
     }
 
     private List<Feed.Item> nextBulk(SequencedSet<Follower> queue) {

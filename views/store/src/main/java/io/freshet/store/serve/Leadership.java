@@ -44,7 +44,7 @@ public final class Leadership implements ShardListener {
     private final Shard shard;
     private final Audit audit;
     private final Room room;
-    
+
     private final LeaseExpiry expiry;
     private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
@@ -68,7 +68,7 @@ public final class Leadership implements ShardListener {
         this.group = group;
         this.shard = shard;
         this.audit = new Audit(env.metrics());
-        
+
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.stoppedViews = new StoppedViews(group, shard, this::propose);
@@ -88,8 +88,6 @@ public final class Leadership implements ShardListener {
             this.restoreMarks.add(RestoreMarks.ofLoss(group.bookmark()));
         }
     }
-
-    
 
     /** The term is over. The group closes the sessions. */
     public void end() {
