@@ -1,5 +1,6 @@
 package io.freshet.bench.wire;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -23,6 +24,14 @@ final class ServerSockets {
 
     private static final int SSL_REQUEST = 80877103;
 
+    private static final String LOOPBACK = "127.0.0.";
+
+    /**
+     * Past 14,000 connections from one address to one port, Linux takes 2 ms to find each a port. When a gateway failed, that kept
+     * every loop from reading its other subscribers for a second.
+     */
+    private static final int CLIENT_ADDRESSES = 8;
+
     private ServerSockets() {}
 
     /** The handler finds the channel active once a startup message may be sent. A failure to connect closes it. */
@@ -40,6 +49,9 @@ final class ServerSockets {
                     .option(EpollChannelOption.TCP_USER_TIMEOUT, 1500 * KEEP_ALIVE_SECONDS);
         }
         socket.pipeline().addLast(new TlsOffer());
+        if (Epoll.isAvailable() && host.equals(LOOPBACK + 1)) {
+            bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true).localAddress(LOOPBACK + (1 + ThreadLocalRandom.current().nextInt(CLIENT_ADDRESSES)), 0);
+        }
         bootstrap.handler(handler).connect(host, port);
     }
 
