@@ -1,6 +1,5 @@
 package io.freshet.bench.wire;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLException;
 
 /** Connects sockets to servers of PostgreSQL's protocol, with TLS wherever it is offered. */
@@ -50,7 +50,9 @@ final class ServerSockets {
         }
         socket.pipeline().addLast(new TlsOffer());
         if (Epoll.isAvailable() && host.equals(LOOPBACK + 1)) {
-            bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true).localAddress(LOOPBACK + (1 + ThreadLocalRandom.current().nextInt(CLIENT_ADDRESSES)), 0);
+            bootstrap
+                    .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+                    .localAddress(LOOPBACK + (1 + ThreadLocalRandom.current().nextInt(CLIENT_ADDRESSES)), 0);
         }
         bootstrap.handler(handler).connect(host, port);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** When new views were created, for as long as that decides where their first runs start. Times are the planner's. */
@@ -17,7 +18,8 @@ final class Births {
     /** A new view that has waited longer starts from the latest moment instead, to bound its catching up. */
     static final Duration KEPT = Duration.ofSeconds(3);
 
-    private record Birth(Moment moment, Duration at) {}
+    /** @param eldest the first view of its transaction */
+    private record Birth(long eldest, Moment moment, Duration at) {}
 
     private final Set<Long> unborn = new HashSet<>();
     /** The tick at which each view was created. An earlier moment may lack a commit that had been acknowledged by then. */
@@ -36,10 +38,10 @@ final class Births {
     }
 
     /** The view exists as of this moment, which is null if its sources have had none. */
-    void born(long view, @Nullable Moment moment, Duration now) {
+    void born(long view, long eldest, @Nullable Moment moment, Duration now) {
         unborn.remove(view);
         if (moment != null && mayStartAt(view, moment)) {
-            births.put(view, new Birth(moment, now));
+            births.put(view, new Birth(eldest, moment, now));
         }
     }
 
@@ -53,12 +55,20 @@ final class Births {
         createdAt.keySet().removeIf(views::contains);
     }
 
-    /** How many views were created in the last second. */
-    int justBorn(Duration now) {
+    /** How many transactions created these views, and those of the last second. */
+    int transactions(List<Long> views, Duration now) {
         Duration since = now.minusSeconds(1);
-        return (int) births.values().stream()
+        Stream<Long> recent = births.values().stream()
                 .filter(birth -> birth.at().compareTo(since) >= 0)
+                .map(Birth::eldest);
+        return (int) Stream.concat(views.stream().map(this::eldestWith), recent)
+                .distinct()
                 .count();
+    }
+
+    private long eldestWith(long view) {
+        Birth birth = births.get(view);
+        return birth == null ? view : birth.eldest();
     }
 
     Duration waited(long view, Duration now) {

@@ -117,7 +117,7 @@ public final class Planner {
      * every earlier commit. Unless more views follow, they have a version for any transaction that begins from now on.
      */
     public void born(List<ViewDef> views) {
-        views.forEach(view -> births.born(view.id(), moments.latest(view.sources()), now));
+        views.forEach(view -> births.born(view.id(), views.getFirst().id(), moments.latest(view.sources()), now));
         catalogChangedAt = now;
     }
 
@@ -212,7 +212,7 @@ public final class Planner {
 
         private Map<List<String>, List<Long>> waitingViews(Set<Long> placed) {
             Map<List<String>, List<Long>> bySources = new LinkedHashMap<>();
-            int count = 0;
+            List<Long> waiting = new ArrayList<>();
             Duration longest = Duration.ZERO;
             for (ViewDef view : situation.catalog().runningViews()) {
                 Moment latest =
@@ -223,11 +223,11 @@ public final class Planner {
                             .add(view.id());
                     Duration waited = births.waited(view.id(), now);
                     longest = waited.compareTo(longest) > 0 ? waited : longest;
-                    count++;
+                    waiting.add(view.id());
                 }
             }
             // Those that were just placed count too, or a script's views would each start the fill again.
-            return count > 0 && Regrouping.shouldPlace(Math.max(count, births.justBorn(now)), quiet, longest)
+            return !waiting.isEmpty() && Regrouping.shouldPlace(births.transactions(waiting, now), quiet, longest)
                     ? bySources
                     : Map.of();
         }

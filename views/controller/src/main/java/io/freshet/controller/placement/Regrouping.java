@@ -10,8 +10,8 @@ import java.util.List;
  * filled from scratch. So new views start in a side group, and groups are merged when the gain is worth the fill.
  */
 final class Regrouping {
-    /** A script that creates many views should get one fill, so each waiting view buys a little more patience. */
-    private static final Duration QUIET_PER_VIEW = Duration.ofMillis(15);
+    /** A script that creates many views should get one fill, so each of its transactions buys a little more patience. */
+    private static final Duration QUIET_PER_TRANSACTION = Duration.ofMillis(15);
 
     private static final Duration LONGEST_QUIET = Duration.ofMillis(500);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(15);
@@ -23,9 +23,9 @@ final class Regrouping {
 
     private Regrouping() {}
 
-    /** Whether {@code waiting} views without a group should stop waiting for more. */
-    static boolean shouldPlace(int waiting, Duration catalogQuiet, Duration longestWaited) {
-        return catalogQuiet.compareTo(QUIET_PER_VIEW.multipliedBy(waiting)) >= 0
+    /** Whether the views that so many transactions have created should stop waiting for more. */
+    static boolean shouldPlace(int transactions, Duration catalogQuiet, Duration longestWaited) {
+        return catalogQuiet.compareTo(QUIET_PER_TRANSACTION.multipliedBy(transactions)) >= 0
                 || catalogQuiet.compareTo(LONGEST_QUIET) >= 0
                 || longestWaited.compareTo(LONGEST_WAIT) >= 0;
     }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A planner, and workers that fill any run in a fixed time and take leases when they are told to. */
 final class FakeCluster {
@@ -120,11 +121,17 @@ final class FakeCluster {
     }
 
     void createView(long id, int source) {
-        ViewDef view =
-                new ViewDef(id, "v" + id, "", COLUMNS, new Plan.TableScan(table(source)), List.of(SOURCES.get(source)));
-        catalog = catalog.apply(new CatalogChange.CreateView(view));
-        planner.expect(List.of(view), 0);
-        planner.born(List.of(view));
+        createViews(LongStream.of(id), source);
+    }
+
+    /** In one transaction. */
+    void createViews(LongStream ids, int source) {
+        List<ViewDef> views = ids.mapToObj(id -> new ViewDef(
+                        id, "v" + id, "", COLUMNS, new Plan.TableScan(table(source)), List.of(SOURCES.get(source))))
+                .toList();
+        views.forEach(view -> catalog = catalog.apply(new CatalogChange.CreateView(view)));
+        planner.expect(views, 0);
+        planner.born(views);
     }
 
     void replaceView(long id, long draft) {

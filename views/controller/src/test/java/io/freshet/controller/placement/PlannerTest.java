@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.core.Frontier;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -33,6 +34,13 @@ class PlannerTest {
         assertOneSettledGroup();
         assertThat(cluster.runsStarted).isEqualTo(2);
         assertThat(cluster.placement.runs()).allMatch(run -> run.workers().size() == 2);
+    }
+
+    @Test
+    void oneTransactionOfManyViewsWaitsForNoMore() {
+        cluster.createViews(LongStream.range(10, 110), 0);
+        cluster.run(2);
+        assertThat(cluster.runsStarted).isEqualTo(2);
     }
 
     @Test
