@@ -162,6 +162,17 @@ final class Page {
         return (int) slots[homeOf(place)];
     }
 
+    /** Reads the lengths of its arrays, each of which is a miss of the cache of its own. */
+    int touchArrays() {
+        return slots.length + records.length;
+    }
+
+    /** Reads the memory that a new record of this length would take. */
+    int touchEnd(int length) {
+        int last = records.length - 1;
+        return last < 0 ? 0 : records[Math.min(end, last)] + records[Math.min(end + length, last)];
+    }
+
     /** Reads the record that a lookup of this place will probably find, or else the end, where it would be put. */
     int touchRecord(long place) {
         int mask = slots.length - 1;

@@ -145,7 +145,7 @@ final class PagedRowMap extends PagedView implements RowMap {
                 split(pageAt(place), place);
             }
         }
-        return new PageFiller();
+        return new PageFiller((int) Math.min(MAX_PLANNED_BYTES, bytes / Math.max(1, entries)));
     }
 
     @Override
@@ -198,9 +198,27 @@ final class PagedRowMap extends PagedView implements RowMap {
     }
 
     private final class PageFiller implements Filler {
+        private final int meanLength;
+
+        PageFiller(int meanLength) {
+            this.meanLength = meanLength;
+        }
+
+        /** Each pass needs what the one before has loaded, and is short enough for all its misses to overlap. */
         @Override
         public int prefetch(long[] places, int count) {
-            return touch(places, count);
+            int sum = 0;
+            for (int i = 0; i < count; i++) {
+                sum += pageAt(places[i]).count();
+            }
+            for (int i = 0; i < count; i++) {
+                sum += pageAt(places[i]).touchArrays();
+            }
+            for (int i = 0; i < count; i++) {
+                Page page = pageAt(places[i]);
+                sum += page.touchSlot(places[i]) + page.touchEnd(meanLength);
+            }
+            return sum;
         }
 
         @Override
