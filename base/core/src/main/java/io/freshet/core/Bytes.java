@@ -12,6 +12,8 @@ public final class Bytes {
     /** A run up to this long is copied as if it were this long. */
     public static final int SHORT_RUN = 2 * Long.BYTES;
 
+    private static final long ONES = 0x0101010101010101L;
+
     private Bytes() {}
 
     /** Whether two runs of the same length hold the same bytes. */
@@ -38,6 +40,27 @@ public final class Bytes {
         } else {
             System.arraycopy(from, start, to, end, length);
         }
+    }
+
+    /** The first place in {@code [from, to)} that has one of two ASCII characters, or else {@code to}. */
+    public static int indexOfEither(byte[] bytes, int from, int to, char one, char other) {
+        int at = from;
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            long word = word(bytes, at);
+            long found = firstZero(word ^ (one * ONES)) | firstZero(word ^ (other * ONES));
+            if (found != 0) {
+                return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+            }
+        }
+        while (at < to && bytes[at] != one && bytes[at] != other) {
+            at++;
+        }
+        return at;
+    }
+
+    /** Its lowest bit is in the word's first zero byte, if that has any. */
+    private static long firstZero(long word) {
+        return (word - ONES) & ~word & (ONES << (Byte.SIZE - 1));
     }
 
     /** Eight bytes, little-endian. */

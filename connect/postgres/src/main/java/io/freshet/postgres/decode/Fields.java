@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.core.Bytes;
 import io.freshet.postgres.server.CodePage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
@@ -41,27 +42,28 @@ final class Fields {
     /** Reads a line of COPY's text format, and undoes its escapes in place. */
     Fields readLine(byte[] line) {
         start(line);
-        int start = 0;
-        int end = 0;
-        int absence = 0;
-        for (int at = 0; at < line.length; at++) {
-            byte next = line[at];
-            if (next == '\t' || next == '\n') {
-                add(start, absence != 0 ? absence : end - start);
-                start = end;
-                absence = 0;
-            } else if (next == '\\') {
-                absence = switch (line[++at]) {
-                    case 'N' -> NULL;
-                    case TOO_LONG_MARK -> TOO_LONG;
-                    default -> 0;
-                };
-                line[end++] = unescaped(line[at]);
+        for (int start = 0; start < line.length; ) {
+            int at = Bytes.indexOfEither(line, start, line.length - 1, '\t', '\\');
+            if (line[at] == '\\') {
+                at = addEscaped(start, at);
             } else {
-                line[end++] = next;
+                add(start, at - start);
             }
+            start = at + 1;
         }
         return this;
+    }
+
+    /** Adds a field of a line, and gives the place of the tab or newline after it. */
+    private int addEscaped(int start, int firstEscape) {
+        int end = firstEscape;
+        int at = firstEscape;
+        byte mark = data[firstEscape + 1];
+        for (; data[at] != '\t' && data[at] != '\n'; at++) {
+            data[end++] = data[at] == '\\' ? unescaped(data[++at]) : data[at];
+        }
+        add(start, mark == 'N' ? NULL : mark == TOO_LONG_MARK ? TOO_LONG : end - start);
+        return at;
     }
 
     boolean hasUnchanged() {

@@ -55,7 +55,7 @@ final class DateTimeParser {
     }
 
     static long date(String text) {
-        long iso = IsoTimestamps.parse(text, false);
+        long iso = IsoTimestamps.parse(text, null);
         if (iso != IsoTimestamps.NO_MATCH) {
             return Times.dayOf(iso);
         }
@@ -75,9 +75,8 @@ final class DateTimeParser {
      */
     static long timestamp(String text, @Nullable ZoneId assumed, @Nullable String session) {
         boolean zoned = assumed != null;
-        long iso = IsoTimestamps.parse(text, zoned);
-        if (iso != IsoTimestamps.NO_MATCH
-                && (assumed == null || assumed.equals(ZoneOffset.UTC) || IsoTimestamps.hasOffset(text))) {
+        long iso = IsoTimestamps.parse(text, assumed);
+        if (iso != IsoTimestamps.NO_MATCH) {
             return iso;
         }
         DateTimeParser parsed =

@@ -1,5 +1,6 @@
 package io.freshet.expr.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import java.math.BigInteger;
@@ -9,10 +10,19 @@ import java.nio.ByteBuffer;
 record IntegerType(TypeKind kind) implements PlainWordType {
     @Override
     public Datum parse(String text) {
-        long plain = kind == TypeKind.OID ? Numerics.NO_WORD : Integers.parsePlain(text, false);
-        if (plain != Numerics.NO_WORD && Integers.fits(Numerics.unscaled(plain), kind)) {
-            return Datum.of(Numerics.unscaled(plain));
-        }
+        byte[] utf8 = text.getBytes(UTF_8);
+        return parse(utf8, 0, utf8.length);
+    }
+
+    @Override
+    public Datum parse(byte[] utf8, int offset, int length) {
+        long plain = kind == TypeKind.OID ? Numerics.NO_WORD : Integers.parsePlain(utf8, offset, length, false);
+        return plain != Numerics.NO_WORD && Integers.fits(Numerics.unscaled(plain), kind)
+                ? Datum.of(Numerics.unscaled(plain))
+                : parseAnySpelling(Utf8.decode(utf8, offset, length));
+    }
+
+    private Datum parseAnySpelling(String text) {
         String digits = Ascii.trim(text);
         BigInteger number =
                 Integers.parse(kind == TypeKind.OID ? digits.replaceFirst("^([+-]?0)(?=\\d)", "$1o") : digits);

@@ -75,16 +75,16 @@ public final class Integers {
      * The common spelling of a number, a minus sign and a few digits with or without a point, as a numeric word; or
      * {@link Numerics#NO_WORD} for any other. This is what keeps loading fast.
      */
-    static long parsePlain(String text, boolean allowPoint) {
-        int start = text.startsWith("-") ? 1 : 0;
-        int end = text.length();
+    static long parsePlain(byte[] text, int offset, int length, boolean allowPoint) {
+        int start = length > 0 && text[offset] == '-' ? offset + 1 : offset;
+        int end = offset + length;
         if (end == start || end - start > DIGITS_THAT_FIT) {
             return Numerics.NO_WORD;
         }
         long digits = 0;
         int scale = 0;
         for (int i = start; i < end; i++) {
-            char c = text.charAt(i);
+            byte c = text[i];
             if (Ascii.isDigit(c)) {
                 digits = digits * 10 + (c - '0');
             } else if (c == '.' && allowPoint && scale == 0 && i < end - 1) {
@@ -93,6 +93,6 @@ public final class Integers {
                 return Numerics.NO_WORD;
             }
         }
-        return Numerics.pack(start == 0 ? digits : -digits, scale);
+        return Numerics.pack(start == offset ? digits : -digits, scale);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.expr.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -25,8 +26,16 @@ record NumericType(SqlType type) implements ValueType {
 
     @Override
     public Datum parse(String text) {
-        long plain = Integers.parsePlain(text, true);
-        return fit(plain != Numerics.NO_WORD ? Datum.of(plain) : parseAnySpelling(text), false);
+        byte[] utf8 = text.getBytes(UTF_8);
+        return parse(utf8, 0, utf8.length);
+    }
+
+    @Override
+    public Datum parse(byte[] utf8, int offset, int length) {
+        long plain = Integers.parsePlain(utf8, offset, length, true);
+        return fit(
+                plain != Numerics.NO_WORD ? Datum.of(plain) : parseAnySpelling(Utf8.decode(utf8, offset, length)),
+                false);
     }
 
     private static Datum parseAnySpelling(String text) {

@@ -14,6 +14,12 @@ record TimestampType(
     }
 
     @Override
+    public Datum parse(byte[] utf8, int offset, int length) {
+        long iso = IsoTimestamps.parse(utf8, offset, length, zoned ? zone : null);
+        return iso != IsoTimestamps.NO_MATCH ? fit(Datum.of(iso), false) : parse(Utf8.decode(utf8, offset, length));
+    }
+
+    @Override
     public Datum fit(Datum value, boolean explicit) {
         return precision < 6 && Times.isFinite(value.word())
                 ? Datum.of(Times.plusMicros(Times.round(value.word(), precision), 0))
