@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 final class ChunkParser {
     private static final int MOST_BATCH_BYTES = 512 << 10;
     private static final int LEAST_BATCHES = 16;
-    private static final int MOST_PENDING = 4;
+    private static final int MOST_PENDING = 2;
 
     private final Chunk chunk;
     private final Executor executor;

@@ -1,17 +1,17 @@
 package io.freshet.expr.value;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
 import static io.freshet.expr.value.Times.MICROS_PER_DAY;
 import static io.freshet.expr.value.Times.MICROS_PER_HOUR;
 import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the spelling that programs send, {@code 2027-01-04[ 12:30:00[.123456][Z|+01[:30]]]}, without the general parser. */
 final class IsoTimestamps {

@@ -1,6 +1,7 @@
 package io.freshet.expr.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;

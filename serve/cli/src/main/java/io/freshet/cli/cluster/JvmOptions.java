@@ -146,6 +146,9 @@ final class JvmOptions {
             // stood still for a fifth of its time. See journal/first-big-step.md.
             options.addAll(List.of("-XX:MinHeapFreeRatio=20", "-XX:MaxHeapFreeRatio=25", "-XX:G1ReservePercent=2"));
         }
+        if (role == Role.CAPTURE && machine.hasSpareCores()) {
+            options.add("-XX:ParallelGCThreads=8"); // All of a first copy's rows outlast a collection.
+        }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each
             // collection than whenever they have changed, and a smaller young generation would shorten no pause.

@@ -33,8 +33,10 @@ final class Copier {
     /** Commits wait behind the chunks that are on their way, unless no view can take them yet. */
     private static final int BYTES_IN_FLIGHT = 1 << 20;
 
-    /** Enough rows for several threads to add. */
-    private static final int COMMAND_BYTES = 4 << 20;
+    /** Enough rows for several threads to add, but once compressed usually less than what the collector takes for a huge array. */
+    private static final int COMMAND_BYTES = 3 << 20;
+    /** Enough to keep the other voters at work through a pause of one's collector. */
+    private static final int MOST_SNAPSHOT_BYTES_IN_FLIGHT = 64 << 20;
 
     private static final int LEAST_CHUNK_BYTES = 256 << 10;
     private static final int MOST_CHUNK_BYTES = 8 << 20;
@@ -428,8 +430,9 @@ final class Copier {
     }
 
     private boolean hasRoom() {
-        return attempt.bytesInFlight()
-                < (isSnapshot() ? Math.max(LEEWAY * BYTES_IN_FLIGHT, LEEWAY * chunkBytes()) : BYTES_IN_FLIGHT);
+        long forSnapshot =
+                Math.clamp(attempt.env.mapMemoryBytes() / 8, LEEWAY * BYTES_IN_FLIGHT, MOST_SNAPSHOT_BYTES_IN_FLIGHT);
+        return attempt.bytesInFlight() < (isSnapshot() ? forSnapshot : BYTES_IN_FLIGHT);
     }
 
     private boolean isSnapshot() {
