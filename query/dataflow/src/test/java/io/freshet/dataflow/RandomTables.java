@@ -70,6 +70,13 @@ final class RandomTables {
         return new Changes(table, batch.build(), sql.toString());
     }
 
+    /** What the table has now. */
+    RowBatch rowsOf(TableDef table) {
+        RowBatch.Builder batch = RowBatch.builder();
+        contents.getOrDefault(table, Map.of()).values().forEach(row -> batch.add(1, encode(table, row)));
+        return batch.build();
+    }
+
     private List<String> changed(int id, List<String> before) {
         List<String> row = new ArrayList<>(List.of(Integer.toString(id)));
         for (List<String> choices : CHOICES) {

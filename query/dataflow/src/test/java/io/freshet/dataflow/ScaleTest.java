@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,6 +128,22 @@ class ScaleTest {
                 .toList();
 
         assertThat(states.getLast()).isLessThan(states.getFirst() * 11 / 10);
+    }
+
+    @Test
+    void aFilterStaysBelowItsJoinUnlessAnotherJoinCanShareTheWholeTable() {
+        String query = "SELECT small.id, big.k FROM s.small JOIN s.big ON big.id = small.k WHERE big.v < ";
+        List<ViewDef> views = List.of(schema.view("one", query + "10"), schema.view("other", query + "big.k"));
+        Function<List<ViewDef>, Long> stateOf = group -> {
+            Dataflow dataflow = Dataflow.compile(group, views, 1, Map.of(big.id(), (long) ROWS, small.id(), 1L));
+            Ranges ranges = new Ranges(dataflow, 1, Limits.NONE);
+            ranges.feed(big, rows(ROWS, _ -> 10));
+            ranges.completeStep(contents);
+            return ranges.stateBytes();
+        };
+
+        assertThat(stateOf.apply(views.subList(0, 1))).isLessThan(ROWS);
+        assertThat(stateOf.apply(views)).isGreaterThan(ROWS);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.freshet.dataflow;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.freshet.dataflow.state.Overflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Keeps the views of each file in {@code views/} up to date under random changes, in several builds that differ in
- * grouping, ranges, hints, passes and memory. After each step all builds must be identical, errors included, and agree with
+ * grouping, ranges, hints, passes, memory and the step in which they were filled. After each step all builds must be identical, errors included, and agree with
  * PostgreSQL.
  *
  * <p>A line is {@code name: query}. One with {@code {x}} stands for a view for each of several constants. A name that
@@ -34,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ViewFilesTest {
     private static final int STEPS = Integer.getInteger("freshet.steps", 60);
+    private static final int STEPS_BETWEEN_FILLS = 3;
     private static final long SEED = Long.getLong("freshet.seed", 1);
     private static final List<String> CONSTANTS = List.of("1", "2", "3");
 
@@ -42,6 +46,7 @@ class ViewFilesTest {
     private final Schema schema = new Schema("s").define(RandomTables.DEFINITIONS);
     private final Random random = new Random(SEED);
     private final TestOverflow disk = new TestOverflow(SEED);
+    private final TestOverflow roomyDisk = new TestOverflow(SEED);
     private final List<ViewDef> views = new ArrayList<>();
 
     @ParameterizedTest
@@ -66,13 +71,23 @@ class ViewFilesTest {
             List<Build> cramped = crampedBuilds();
             builds.addAll(cramped);
             RandomTables tables = new RandomTables(schema.tables(), maxRows, random);
+            Deque<Build> late = new ArrayDeque<>();
             for (int step = 0; step < steps; step++) {
+                if (step % STEPS_BETWEEN_FILLS == STEPS_BETWEEN_FILLS - 1) {
+                    late.add(filledFrom(tables, maxRows));
+                    builds.add(late.getLast());
+                }
+                if (late.size() > 2) {
+                    builds.remove(late.getFirst());
+                    late.removeFirst().ranges.close();
+                }
                 step(step == 0 ? 0 : 1 + random.nextInt(4), tables, builds, oracle);
                 check(plain.contents, builds, oracle, "in step " + step + " of seed " + SEED);
                 // A recursion leaves work behind in few steps, so it is restarted after each.
                 if (file.equals("recursion") || random.nextInt(10) == 0) {
                     cramped.forEach(build -> build.ranges.restart(disk));
                 }
+                late.stream().filter(_ -> random.nextInt(4) == 0).forEach(build -> build.ranges.restart(roomyDisk));
                 if (step > steps / 2) {
                     dropAView(cramped.getLast());
                 }
@@ -80,6 +95,8 @@ class ViewFilesTest {
             cramped.forEach(build -> build.ranges.close());
             assertThat(disk.filesMade()).isPositive();
             assertThat(disk.filesOpen()).isZero();
+            late.forEach(build -> build.ranges.close());
+            assertThat(roomyDisk.filesOpen()).isZero();
         }
     }
 
@@ -128,6 +145,15 @@ class ViewFilesTest {
                 .map(limits ->
                         build(new ArrayList<>(views), 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits))
                 .toList();
+    }
+
+    /** One whose first step has all the rows so far. Most of its indexes are set aside in files then, and come back when they are used. */
+    private Build filledFrom(RandomTables tables, int maxRows) {
+        Overflow overflow = roomyDisk.overflow(maxRows * random.nextLong(50, 500), 1 << 30);
+        Limits limits = new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow);
+        Build build = build(views, 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits);
+        schema.tables().forEach(table -> build.ranges.feed(table, tables.rowsOf(table)));
+        return build;
     }
 
     private Build build(List<ViewDef> group, int ranges) {

@@ -58,7 +58,7 @@ public final class IndexOperator extends Operator {
 
     /** {@code isUnique} is a hint that a key has one row at most, between steps. */
     public IndexOperator(Op.Index index, boolean isUnique, Columns columns, Workspace workspace) {
-        this.rows = workspace.store().index();
+        this.rows = workspace.store().index(index.keys().size());
         this.stored = IntStream.concat(
                         index.keys().stream().mapToInt(Integer::intValue),
                         columns.live().stream().filter(column -> !index.keys().contains(column)))

@@ -44,8 +44,8 @@ final class HeapStore implements StateStore, Tape.Part {
     }
 
     @Override
-    public RowIndex index() {
-        return spiller == null ? kept(new PagedIndex(this)) : kept(new SpillingIndex(this, spiller));
+    public RowIndex index(int keyColumns) {
+        return spiller == null ? kept(new PagedIndex(this)) : kept(new SpillingIndex(this, spiller, keyColumns));
     }
 
     @Override

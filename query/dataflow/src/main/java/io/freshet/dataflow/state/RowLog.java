@@ -56,6 +56,10 @@ final class RowLog {
         return size;
     }
 
+    long bytes() {
+        return memory.bytes();
+    }
+
     long rowBytes() {
         return rowBytes;
     }

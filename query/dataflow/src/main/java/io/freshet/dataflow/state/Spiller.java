@@ -16,6 +16,13 @@ final class Spiller {
 
     private static final int LEAST_SPILLED_SHARE = 256;
     private static final int CALLS_BETWEEN_REVIEWS = 256;
+
+    /** A fill sets aside no index that is smaller than this share of a big one. */
+    private static final int LEAST_SET_ASIDE_SHARE = 32;
+
+    /** Files that only save memory may take this share of the limit, which all of a range's slices must keep together. */
+    private static final int SET_ASIDE_DISK_SHARE = 256;
+
     private static final int MOST_TREES_WRITTEN = 2;
     private static final int MOST_MOVING = 2;
     private static final int TIMES_IN_A_BURST = 4;
@@ -76,6 +83,7 @@ final class Spiller {
     private boolean filling = true;
     private int burstSteps;
     private boolean untidy;
+    private boolean hasRehashed;
     private int calls;
 
     // As of the last review.
@@ -131,6 +139,25 @@ final class Spiller {
         return bytes > overflow.structureBytes();
     }
 
+    /** Whether an index of this size is to end a fill in a file, even if it could stay on the heap. */
+    boolean isWorthAFile(long bytes) {
+        return bytes > overflow.structureBytes() / LEAST_SET_ASIDE_SHARE
+                && diskBytes() + bytes <= overflow.diskBytes() / SET_ASIDE_DISK_SHARE
+                && !overflow.isDiskFull();
+    }
+
+    /** Whether the structures on the heap could grow by so much before one had to move. */
+    boolean hasRoomFor(long bytes) {
+        return structureBytes() + bytes <= roomOfStructures(overflow.roomBytes().getAsLong());
+    }
+
+    /** Only one index at a time is hashed again, so that no step is much longer for it. */
+    boolean takeTurnToRehash() {
+        boolean isFree = !hasRehashed;
+        hasRehashed = true;
+        return isFree;
+    }
+
     /** Whether another file may be written. It throws if the files are past their limit. */
     boolean hasDisk() {
         overflow.requireWithinLimit(diskBytes());
@@ -169,6 +196,7 @@ final class Spiller {
         calls += untidy ? CALLS_BETWEEN_REVIEWS : CALLS_BETWEEN_REVIEWS / 8;
         relieve();
         untidy = false;
+        hasRehashed = false;
         for (Hashed structure : hashed) {
             untidy |= structure.isMoving() && structure.moveSome();
         }
@@ -227,13 +255,12 @@ final class Spiller {
             writes.await(write -> !write.isMerge());
             listFiles();
         }
-        long structures = whole.bytes() - cachedBytes() - indexBytes;
+        long structures = structureBytes();
         long leaving = bags.stream().mapToLong(SpillingBag::frozenBytes).sum()
                 + hashed.stream()
                         .mapToLong(each -> each.isMoving() ? each.hashedBytes() : 0)
                         .sum();
-        boolean isShort =
-                structures - leaving > Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
+        boolean isShort = structures - leaving > roomOfStructures(room);
         moveBiggest(isShort, room);
         if (!files.isEmpty()) {
             merge();
@@ -243,6 +270,14 @@ final class Spiller {
             CachedFile.share(files, room - indexBytes - recentPeakBytes);
         }
         reviewedBytes = whole.bytes();
+    }
+
+    private long structureBytes() {
+        return whole.bytes() - cachedBytes() - indexBytes;
+    }
+
+    private long roomOfStructures(long room) {
+        return Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
     }
 
     private void listFiles() {

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import java.util.function.ObjLongConsumer;
 import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
@@ -135,6 +136,28 @@ final class SpillingBag implements RankedBag, Tape.Part {
         return files;
     }
 
+    /** It changes whenever the layers are others. */
+    int shape() {
+        return shape;
+    }
+
+    /** Goes through the sum of the files in order, of which there must be some. It is valid while the shape stays. */
+    LayerCursor sumOfFiles() {
+        return sumOf(files.all());
+    }
+
+    /** Gives the changes that are in no file, and then empties it. None may be on their way to disk. */
+    void drainChanges(ObjLongConsumer<ByteArrayList> visitor) {
+        Check.that(frozen == null, "a bag was drained while its changes were being written");
+        top.seal();
+        top.forEach(visitor);
+        discard();
+    }
+
+    boolean isWritingChanges() {
+        return frozen != null;
+    }
+
     /** What is on its way to disk. */
     long frozenBytes() {
         return frozen == null ? 0 : frozen.bytes();
@@ -181,6 +204,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
                 spiller.writerFor(kind, rows.sortByHash(), !isSpilled()).get();
         rows.inOrder(writer::add);
         files.add(writer.finish(), List.of());
+        waste.forgetGap();
         shape++;
     }
 
@@ -205,9 +229,13 @@ final class SpillingBag implements RankedBag, Tape.Part {
                 });
     }
 
-    private static SortedFile merge(List<CachedFile> sources, SortedFileWriter writer) {
-        SummingCursor sum = new SummingCursor(
+    private static LayerCursor sumOf(List<CachedFile> sources) {
+        return new SummingCursor(
                 sources.stream().map(each -> new FileCursor(each.file())).toList(), new Waste());
+    }
+
+    private static SortedFile merge(List<CachedFile> sources, SortedFileWriter writer) {
+        LayerCursor sum = sumOf(sources);
         for (boolean more = sum.seek(new ByteArrayList()); more; more = sum.next()) {
             writer.add(sum.key, sum.length, sum.count);
         }

@@ -12,13 +12,14 @@ import java.util.List;
  * comes after its key's hash. All the rows of a key are in one of the two.
  *
  * <p>A fill seldom searches the tables that it reads last. So its rows wait in a log until there is a search, and a big log that
- * has had none is sorted straight into a file.
+ * has had none is sorted straight into a file. So are the rows of all but the smallest indexes when the fill ends: a file is a
+ * quarter of the size, and many indexes are hardly used again. Those that are {@linkplain Rehashing come back}.
  */
 final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private final HeapStore memory;
     private final Spiller spiller;
-    private final PagedIndex hashed;
     private final SpillingBag bag;
+    private final Rehashing rehashing;
     private final RowLog log;
     private final ByteArrayList entry = new ByteArrayList();
 
@@ -26,18 +27,23 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private final List<KeySearch> searches = new ArrayList<>();
 
     private final FoundRows found;
+    private PagedIndex hashed;
     private boolean keepsFound;
     private int openSearches;
     private boolean moving;
 
+    /** The first step after a checkpoint counts as a fill too, but by then each index is where its use has put it. */
+    private boolean wasLoaded;
+
     /** False once it has shown that it is searched for each change. */
     private boolean gainsByLog = true;
 
-    SpillingIndex(HeapStore store, Spiller spiller) {
+    SpillingIndex(HeapStore store, Spiller spiller, int keyColumns) {
         this.memory = store.subtotal();
         this.spiller = spiller;
         this.hashed = new PagedIndex(memory);
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
+        this.rehashing = new Rehashing(memory, spiller, bag, keyColumns);
         this.log = new RowLog(memory);
         this.found = new FoundRows(store);
         spiller.add(this);
@@ -54,6 +60,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
             return;
         }
         replayLog();
+        rehashing.countSearches(count);
         hashed.prefetch(hashes, count);
         if (moving && keepsFound) {
             LongArrayList unknown = found.unknownAmong(hashes, count);
@@ -71,6 +78,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         // It comes before each batch of changes, when nobody holds an entry.
         endLog();
         if (moving) {
+            rehashing.countChanges(count);
             move(ROWS_MOVED_PER_ROW * count);
             bag.prefetch(keyHashes, count, false);
         }
@@ -121,13 +129,43 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     }
 
     private boolean isLogBig() {
-        long bytes = log.rowBytes() + (long) log.size() * PagedIndex.BYTES_A_ROW;
-        return spiller.isBig(bytes) && spiller.isBig((long) (bytes * log.differentShare()));
+        return spiller.isBig(mostBytesOfLogIfHashed()) && spiller.isBig(bytesOfLogIfHashed());
+    }
+
+    private long mostBytesOfLogIfHashed() {
+        return log.rowBytes() + (long) log.size() * PagedIndex.BYTES_A_ROW;
+    }
+
+    private long bytesOfLogIfHashed() {
+        return (long) (mostBytesOfLogIfHashed() * log.differentShare());
     }
 
     @Override
     public void fillEnded() {
+        long hashedPart = memory.bytes() - log.bytes();
+        if (!moving && !wasLoaded && hashedBytes() > 0 && !spiller.isBig(hashedPart)) {
+            long bytes = hashedPart + bytesOfLogIfHashed();
+            if (spiller.isWorthAFile(bytes)) {
+                sortAllIntoFile();
+                rehashing.begin(!spiller.isBig(bytes));
+            }
+        }
         endLog();
+    }
+
+    private void sortAllIntoFile() {
+        moving = true;
+        // The log will only be sorted, which needs no key's length.
+        hashed.drain(Integer.MAX_VALUE, (hash, row, offset, length, count) -> {
+            if (!log.add(hash, row, offset, 0, length, count)) {
+                addToBag(row, offset, length, hash, count);
+            }
+        });
+        bag.addAsFile(log);
+        log.clear();
+        // An emptied index would keep its first page.
+        memory.account(-memory.bytes());
+        hashed = new PagedIndex(memory);
     }
 
     private void addNow(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
@@ -237,6 +275,12 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public boolean moveSome() {
         found.forget();
+        if (rehashing.isSetAside()) {
+            return rehashing.advance(rows -> {
+                hashed = rows;
+                moving = false;
+            });
+        }
         boolean any = hashedBytes() > 0;
         endLog();
         move(ROWS_MOVED_BETWEEN_PASSES);
@@ -265,15 +309,18 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         hashed.discard();
         log.clear();
         found.forget();
+        rehashing.discard();
         bag.discard();
     }
 
     @Override
     public void transfer(Tape tape) {
         replayLog();
+        wasLoaded |= tape.isLoading();
         moving = tape.flag(moving);
         hashed.transfer(tape);
         bag.transfer(tape);
+        rehashing.transfer(tape);
     }
 
     /** What a change that is about to be made to the bag will do. */

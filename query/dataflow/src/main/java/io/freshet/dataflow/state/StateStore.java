@@ -17,8 +17,8 @@ public interface StateStore {
     /** A table with this many words in each entry. */
     KeyedTable table(int words);
 
-    /** Each search of an index must be followed to its end, unless it is changed first. */
-    RowIndex index();
+    /** An index whose key is a row's first so many values. Each search must be followed to its end, unless it is changed first. */
+    RowIndex index(int keyColumns);
 
     Tally tally();
 

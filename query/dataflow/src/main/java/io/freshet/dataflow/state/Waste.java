@@ -35,6 +35,10 @@ final class Waste {
         hasGap = true;
     }
 
+    void forgetGap() {
+        hasGap = false;
+    }
+
     /** Where a search for this string may as well start. */
     ByteArrayList pastGap(ByteArrayList sought) {
         return isInGap(sought) ? gapEnd : sought;

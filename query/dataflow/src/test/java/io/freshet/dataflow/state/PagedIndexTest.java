@@ -1,5 +1,7 @@
 package io.freshet.dataflow.state;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Hashing;
@@ -14,8 +16,10 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 class PagedIndexTest {
+    private static final int FILLED_KEYS = 20_000;
+
     private final TestOverflow disk = new TestOverflow(1);
-    private RowIndex index = StateStore.inMemory().index();
+    private RowIndex index = StateStore.inMemory().index(1);
     private final Map<Integer, Map<String, Long>> model = new HashMap<>();
     private Runnable afterChange = () -> {};
 
@@ -29,11 +33,56 @@ class PagedIndexTest {
     void behavesTheSameWhileItSpills() {
         StateStore store = StateStore.spillingTo(disk.overflow(50_000, 1 << 30, 200_000));
         store.stepEnded();
-        index = store.index();
+        index = store.index(1);
         index.expectRepeatedSearches();
         afterChange = store::relieveBetweenPasses;
         changeAndEmpty(new Random(Long.getLong("freshet.seed", 1)));
         assertThat(disk.filesMade()).isGreaterThan(50);
+    }
+
+    /** The second room is sometimes too small, so that copies are dropped and the bag gets more files. */
+    @ParameterizedTest
+    @ValueSource(longs = {1 << 30, 3 << 20})
+    void behavesTheSameWhileItComesBackFromTheFileOfItsFill(long leastRoom) {
+        Random random = new Random(Long.getLong("freshet.seed", 1));
+        StateStore store = filled(disk.overflow(8 << 20, 1 << 30, 1 << 30, 1 << 30, leastRoom));
+        afterChange = () -> {
+            index.prefetch(new long[8], 8);
+            if (random.nextInt(20) == 0) {
+                store.relieveBetweenPasses();
+            }
+        };
+        changeAndEmpty(random);
+    }
+
+    @Test
+    void aFillLeavesItInAFileUntilItIsBusy() {
+        StateStore store = filled(disk.overflow(8 << 20, 1 << 30));
+        assertThat(store.bytes()).isLessThan(FILLED_KEYS * 10);
+
+        for (int pass = 0; pass < 100_000; pass++) {
+            index.prefetch(new long[1], pass % 10 == 0 ? 1 : 0);
+            store.relieveBetweenPasses();
+        }
+        assertThat(disk.filesOpen()).isOne();
+
+        for (int pass = 0; pass < 100; pass++) {
+            index.prefetch(new long[50], 50);
+            store.relieveBetweenPasses();
+        }
+        assertThat(disk.filesOpen()).isZero();
+        model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
+    }
+
+    private StateStore filled(Overflow overflow) {
+        StateStore store = StateStore.spillingTo(overflow);
+        index = store.index(1);
+        for (int key = 0; key < FILLED_KEYS; key++) {
+            add(key, "v".repeat(key % 1000 == 0 ? 2000 : 1), key % 100 == 1 ? 1000 : 1);
+        }
+        store.stepEnded();
+        assertThat(store.diskBytes()).isPositive();
+        return store;
     }
 
     private void changeAndEmpty(Random random) {

@@ -16,7 +16,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
  * {@code min} and {@code max} of integers, dates and times. Their keys fit in a tree's pages, and each group remembers
  * its ends, so that a change between them needs no search for the result.
  *
- * <p>A group that has only ever gained values needs nothing but its ends. Its values wait in a list, and are sorted when it
+ * <p>A group that has only ever gained values needs nothing but its ends. Its other values wait in a list, and all are sorted when it
  * first loses one, or before there are so many that doing so would hold up a step.
  */
 final class WordExtremes implements Accumulator {
@@ -34,7 +34,7 @@ final class WordExtremes implements Accumulator {
     private final int knownSlot;
     private final int minSlot;
     private final int maxSlot;
-    /** The length of the group's list in the high half, and the list in the low half. */
+    /** The number of the group's values in the high half, and the list of all but its two ends in the low half. */
     private final int unsortedSlot;
 
     private final WordLists unsorted;
@@ -72,9 +72,12 @@ final class WordExtremes implements Accumulator {
 
     private void addUnsorted(int group, long list, long value) {
         long length = (list >> Integer.SIZE) + 1;
-        table.setWord(group, unsortedSlot, length << Integer.SIZE | unsorted.push((int) list, value));
-        table.setWord(group, minSlot, length == 1 ? value : Math.min(value, table.word(group, minSlot)));
-        table.setWord(group, maxSlot, length == 1 ? value : Math.max(value, table.word(group, maxSlot)));
+        long min = length == 1 ? value : table.word(group, minSlot);
+        long max = length == 1 ? value : table.word(group, maxSlot);
+        int between = length > 2 ? unsorted.push((int) list, Math.clamp(value, min, max)) : StateStore.NONE;
+        table.setWord(group, unsortedSlot, length << Integer.SIZE | between);
+        table.setWord(group, minSlot, Math.min(value, min));
+        table.setWord(group, maxSlot, Math.max(value, max));
         table.setWord(group, knownSlot, KNOWS_MIN | KNOWS_MAX);
     }
 
@@ -86,8 +89,15 @@ final class WordExtremes implements Accumulator {
         for (int rest = (int) list; rest != StateStore.NONE; rest = unsorted.pop(rest)) {
             addToTree(group, unsorted.first(rest), 1);
         }
+        int length = (int) (list >> Integer.SIZE);
+        if (length > 0) {
+            addToTree(group, table.word(group, minSlot), 1);
+        }
+        if (length > 1) {
+            addToTree(group, table.word(group, maxSlot), 1);
+        }
         table.setWord(group, unsortedSlot, SORTED);
-        return (int) (list >> Integer.SIZE);
+        return length;
     }
 
     private void addSorted(int group, long value, long diff) {

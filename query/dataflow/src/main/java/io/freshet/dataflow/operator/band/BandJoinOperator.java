@@ -45,7 +45,7 @@ public final class BandJoinOperator extends Operator {
                 join.inputs().get(band.pointSide()).types().get(band.point()).withoutModifier());
         this.pointSide = new Side(join, band.pointSide(), columns);
         this.intervalSide = new Side(join, 1 - band.pointSide(), columns);
-        this.points = new Points(order, workspace.store());
+        this.points = new Points(keys.size(), order, workspace.store());
         this.intervals = new Intervals(keys.size(), workspace.store());
         int[] places = IntStream.concat(IntStream.of(pointSide.places), IntStream.of(intervalSide.places))
                 .toArray();

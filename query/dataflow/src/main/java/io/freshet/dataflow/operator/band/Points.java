@@ -46,9 +46,9 @@ final class Points {
     private final RowBuilder entry = new RowBuilder();
     private boolean everFailed;
 
-    Points(ValueOrder order, StateStore store) {
+    Points(int keyColumns, ValueOrder order, StateStore store) {
         this.order = order;
-        this.unsorted = store.index();
+        this.unsorted = store.index(keyColumns);
         this.sortedKeys = store.table(0);
         this.leaving = store.tally();
         this.sorted = store.sortedBag();
