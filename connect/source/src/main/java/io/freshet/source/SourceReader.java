@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 public interface SourceReader {
     /** A reader for one loop. It holds nothing itself: each of its streams has links of its own. */
     static SourceReader connect(Env env, String source) {
-        return new ReplicaReader(env, source);
+        return new ReplicaReader(env, source, 0);
+    }
+
+    /** One for many short streams. The links of a few that have ended stay open for some seconds, and serve the next. */
+    static SourceReader reusingLinks(Env env, String source) {
+        return new ReplicaReader(env, source, 8);
     }
 
     /** Opens a stream of snapshots and changes. A table that the source has never seen reads as empty. */

@@ -63,6 +63,35 @@ class ReaderTest {
     }
 
     @Test
+    void streamsThatReuseLinksGetOnlyTheirOwnRows() {
+        load(MANY);
+        source.commit("DELETE FROM s.accounts WHERE id > 2");
+        SourceReader reader = SourceReader.reusingLinks(source.client, SimulatedSource.NAME);
+        long table = source.sql.table("accounts").id();
+        for (int i = 0; i < 60; i++) {
+            int column = i % 2;
+            SourceReader.RowStream stream = reader.open(
+                    new Selection(List.of(new Selection.TableColumns(table, new int[] {column})), KeyRange.ALL));
+            long unit = column == 0 ? 1 : 1_000_003;
+            assertThat(read(sink -> stream.snapshot(2, sink)).rows)
+                    .isEqualTo(Map.of(List.of(unit), 1L, List.of(2 * unit), 1L));
+            switch (sim.random().nextInt(5)) {
+                case 0 -> {
+                    Collected unfinished = new Collected();
+                    stream.snapshot(1, unfinished);
+                    sim.runUntil(() -> unfinished.entries > 0);
+                }
+                case 1 -> stream.setReading(false);
+                case 2 -> sim.network().breakLinks(source.client.self().name(), 1);
+                default -> {}
+            }
+            stream.close();
+            stream.close();
+            sim.runFor(Duration.ofMillis(i % 20 == 0 ? 6000 : i % 3));
+        }
+    }
+
+    @Test
     void keyRangesSplitSnapshotsAndChangesAlike() {
         load(5000);
         source.commit("DELETE FROM s.accounts WHERE id > 0");

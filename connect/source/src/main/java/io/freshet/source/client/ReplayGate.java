@@ -148,6 +148,11 @@ final class ReplayGate {
         }
     }
 
+    /** Whether every need has been met in full, over a link that is still open. Nothing more is on its way then. */
+    boolean isIdle() {
+        return asked.isEmpty() && current.link != null;
+    }
+
     void setReading(boolean wanted) {
         reading = wanted;
         if (current.link != null) {

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads a source from its replicas. A capture node has many, which are told apart by their sources' names. */
 public final class ReplicaReader implements SourceReader {
     private final Env env;
-    private final String source;
+    private final StreamGates gates;
 
-    public ReplicaReader(Env env, String source) {
+    /** @param idleLinks how many it may keep open that no stream is using */
+    public ReplicaReader(Env env, String source, int idleLinks) {
         this.env = reaching(env, source);
-        this.source = source;
+        this.gates = new StreamGates(this.env, source, idleLinks);
     }
 
     /** The same loop, whose links go to this source's replicas. */
@@ -27,12 +28,12 @@ public final class ReplicaReader implements SourceReader {
 
     @Override
     public RowStream open(Selection selection, @Nullable Narrowing narrowing) {
-        return new ReplicaStream(env, source, new ReadProtocol.Select(selection, narrowing));
+        return new ReplicaStream(env, gates, new ReadProtocol.Select(selection, narrowing));
     }
 
     @Override
     public Stream log(long after, long upto, Sink<List<LoggedChange>> sink) {
-        ReplicaStream stream = new ReplicaStream(env, source, new Selection(List.of(), KeyRange.ALL));
+        ReplicaStream stream = new ReplicaStream(env, gates, new ReadProtocol.Select(new Selection(List.of(), KeyRange.ALL)));
         stream.logThenClose(after, upto, sink);
         return stream;
     }

@@ -28,6 +28,7 @@ final class ReplicaStream implements SourceReader.RowStream {
 
     private final Env env;
     private final ReplayGate gate;
+    private final Runnable leaveGate;
     /** For each unfinished read, the calls to its sink that are ready. */
     private final Deque<Delivery<?>> deliveries = new ArrayDeque<>();
 
@@ -35,12 +36,14 @@ final class ReplicaStream implements SourceReader.RowStream {
     private boolean closed;
 
     ReplicaStream(Env env, String source, Selection selection) {
-        this(env, source, new ReadProtocol.Select(selection));
+        this(env, new StreamGates(env, source, 0), new ReadProtocol.Select(selection));
     }
 
-    ReplicaStream(Env env, String source, ReadProtocol.Select opening) {
+    ReplicaStream(Env env, StreamGates gates, ReadProtocol.Select opening) {
+        StreamGates.Gate taken = gates.take(opening);
         this.env = env;
-        this.gate = new ReplayGate(env, source, ReadProtocol.PROTOCOL, () -> opening);
+        this.gate = taken.replicas;
+        this.leaveGate = () -> gates.giveBack(taken);
     }
 
     /** Has the first read go to this replica. */
@@ -80,14 +83,16 @@ final class ReplicaStream implements SourceReader.RowStream {
 
     @Override
     public @Nullable String waitingFor() {
-        return gate.waitingFor();
+        return closed ? null : gate.waitingFor();
     }
 
     @Override
     public void close() {
-        closed = true;
-        deliveries.clear();
-        gate.close();
+        if (!closed) {
+            closed = true;
+            deliveries.clear();
+            leaveGate.run();
+        }
     }
 
     /** An empty range, given as null, needs no replica. */

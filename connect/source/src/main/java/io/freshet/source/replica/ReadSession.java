@@ -26,7 +26,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private final Link<ReadProtocol.Reply> link;
     private final Replica replica;
 
-    private final Consumer<ReadSession> onEnded;
+    private final Readers readers;
     private final EntryReader entries;
     private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
     private @Nullable Projector projector;
@@ -46,12 +46,12 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private long lastPosition = Long.MAX_VALUE;
 
     ReadSession(
-            Env env, Link<ReadProtocol.Reply> link, Replica replica, ReplicaLog log, Consumer<ReadSession> onEnded) {
+            Env env, Link<ReadProtocol.Reply> link, Replica replica, ReplicaLog log, Readers readers) {
         this.env = env;
         this.link = link;
         this.replica = replica;
 
-        this.onEnded = onEnded;
+        this.readers = readers;
         this.entries = new EntryReader(log, this::work);
     }
 
@@ -59,6 +59,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     public void onMessage(ReadProtocol.Request request) {
         switch (request) {
             case ReadProtocol.Select select -> {
+                readers.streamEnded(this);
                 projector = new Projector(select.selection());
                 narrowing = select.narrowing();
             }
@@ -86,7 +87,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     @Override
     public void onClosed() {
         refused = true;
-        onEnded.accept(this);
+        readers.remove(this);
     }
 
     void onReplayed() {

@@ -39,7 +39,14 @@ final class Readers {
     }
 
     void remove(ReadSession session) {
-        if (open.remove(session) && session.neededAfter() != Long.MAX_VALUE) {
+        if (open.remove(session)) {
+            streamEnded(session);
+        }
+    }
+
+    /** The session has closed, or goes on with another stream. */
+    void streamEnded(ReadSession session) {
+        if (session.neededAfter() != Long.MAX_VALUE) {
             while (!closed.isEmpty() && closed.getLast().position >= session.neededAfter()) {
                 closed.removeLast();
             }

@@ -264,7 +264,7 @@ public final class Replica {
     }
 
     private Link.Listener<ReadProtocol.Request> acceptReader(Link<ReadProtocol.Reply> link) {
-        ReadSession session = new ReadSession(env, link, this, log, readers::remove);
+        ReadSession session = new ReadSession(env, link, this, log, readers);
         readers.add(session);
         return session;
     }

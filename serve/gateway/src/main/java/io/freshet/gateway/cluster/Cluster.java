@@ -74,6 +74,7 @@ public final class Cluster {
     private final History history;
     private final long startedAt;
     private final Map<String, SourceWriter> writers = new HashMap<>();
+    private final Map<String, SourceReader> readers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
     private final Map<String, RowCounts> rowCounts = new HashMap<>();
     private final Map<Long, CaptureClient> captures = new HashMap<>();
@@ -236,7 +237,7 @@ public final class Cluster {
     }
 
     public SourceReader reader(String source) {
-        return SourceReader.connect(env, source);
+        return readers.computeIfAbsent(source, _ -> SourceReader.reusingLinks(env, source));
     }
 
     /** About how many rows each of a source's tables has, by its id. None is listed if the primary doesn't answer in time. */
