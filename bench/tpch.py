@@ -295,14 +295,19 @@ def check(number, text, changed, when):
 
 
 def state_mb():
-    """Waits until the workers have moved a fill's state to files, so that no change is charged for that."""
+    """Megabytes in memory and in files. It waits until the workers have tidied up, so that no change is charged for that."""
     for _ in range(60):
         before = range_threads()
         time.sleep(0.5)
         if (range_threads() - before).total() < 0.03:
             break
     time.sleep(1.7)  # The figure is sampled once a second, and passed on once a second.
-    return float(db.execute("SELECT sum(state_bytes) FROM freshet.views").fetchone()[0] or 0) / 1e6
+    for _ in range(60):
+        memory, files = db.execute("SELECT sum(state_bytes), sum(disk_bytes) FROM freshet.views").fetchone()
+        if memory:
+            return float(memory) / 1e6, float(files) / 1e6
+        time.sleep(0.5)
+    sys.exit("tpch: the views report no state")
 
 
 def reason(error):
@@ -315,7 +320,7 @@ def alone(number):
     db.execute(f"CREATE MATERIALIZED VIEW {view} AS {queries[number]}")
     check(number, f"TABLE {view}", False, "after its fill")
     result = {"fill": time.monotonic() - start, "cpu": cpu("worker") - before_workers, "scan": cpu("replica") - before}
-    result["state"] = state_mb()
+    result["state"], result["files"] = state_mb()
     if args.plans:
         (args.plans / f"{view}.txt").write_text("".join(f"{line}\n" for (line,) in db.execute(f"EXPLAIN {view}")))
     for forward in (True, False):
@@ -366,7 +371,7 @@ def together():
     for number in numbers:
         check(number, f"TABLE q{number}", False, "after the fill of all")
     print(f"{len(numbers)} views filled in {time.monotonic() - start:.1f} s and {cpu('worker') - before:.1f} CPU s"
-          f" of workers, with {state_mb():.0f} MB of state")  # fmt: skip
+          f" of workers, with {state_mb()[0]:.0f} MB of state")  # fmt: skip
     lags, done = [], threading.Event()
 
     def watch():
@@ -393,7 +398,7 @@ def together():
     done.set()
     print(f"{moved / took:.0f} orders a second on {used / took:.2f} cores of workers;"
           f" the slowest view's lag: median {sorted(lags)[len(lags) // 2]} ms, worst {max(lags)} ms")  # fmt: skip
-    return f"stream_cores={used / took:.2f} worst_lag_ms={max(lags)}"
+    return f"stream_cores={used / took:.2f} worst_lag_ms={max(lags)} stream_state_mb={state_mb()[0]:.0f}"
 
 
 def geometric_mean(values):
@@ -439,6 +444,7 @@ if "alone" in args.parts:
             f"fill_vs_postgres={geometric_mean([fills[n] / postgres_cpu[n] for n in fills]):.1f}",
             f"fill_vs_duckdb={geometric_mean([fills[n] / duckdb_cpu[n] for n in fills]):.0f}",
             f"state_mb={sum(result['state'] for result in results.values()):.0f}",
+            f"files_mb={sum(result['files'] for result in results.values()):.0f}",
             f"order_us={geometric_mean([r['order'] for r in results.values()]) / (2 * MOVED_ORDERS) * 1e6:.0f}",
             f"worst_nation_ms={max(result['nation'] for result in results.values()) * 1e3:.0f}",
         ]

@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import java.util.ArrayList;
 import io.freshet.core.row.RowBatch;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ final class Collected implements SourceReader.Sink<SourceReader.TableRows> {
     /** Each row with its count. */
     final Map<List<Long>, Long> rows = new HashMap<>();
 
+    final List<Long> reached = new ArrayList<>();
     int entries;
     int completed;
     boolean notKept;
@@ -25,6 +27,11 @@ final class Collected implements SourceReader.Sink<SourceReader.TableRows> {
             }
         }
         afterChunk.run();
+    }
+
+    @Override
+    public void onReached(long place) {
+        reached.add(place);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import io.freshet.expr.Expr;
 import static io.freshet.source.SimulatedSource.REPLICAS;
 import static io.freshet.source.SimulatedSource.position;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +90,20 @@ class ReaderTest {
             stream.close();
             sim.runFor(Duration.ofMillis(i % 20 == 0 ? 6000 : i % 3));
         }
+    }
+
+    @Test
+    void aFillHearsOfItsProgressThoughNoRowPassesItsFilter() {
+        load(MANY);
+        int[] columns = {0};
+        Selection selection =
+                new Selection(List.of(Selection.TableColumns.of(source.sql.table("accounts"), columns)), KeyRange.ALL);
+        Expr condition = source.sql.scan("SELECT * FROM s.accounts WHERE id < 0").where();
+
+        Collected none = read(sink -> source.reader.open(selection, Narrowing.ofFill(columns, condition)).snapshot(1, sink));
+
+        assertThat(none.entries).isZero();
+        assertThat(none.reached).isNotEmpty().isSorted().allMatch(place -> place > 0);
     }
 
     @Test
