@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.dataflow.graph.Graph;
