@@ -1,7 +1,7 @@
 package io.freshet.source;
 
-import java.util.ArrayList;
 import io.freshet.core.row.RowBatch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

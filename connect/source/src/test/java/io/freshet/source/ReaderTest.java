@@ -1,11 +1,11 @@
 package io.freshet.source;
 
-import io.freshet.expr.Expr;
 import static io.freshet.source.SimulatedSource.REPLICAS;
 import static io.freshet.source.SimulatedSource.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.KeyRange;
+import io.freshet.expr.Expr;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,9 +98,12 @@ class ReaderTest {
         int[] columns = {0};
         Selection selection =
                 new Selection(List.of(Selection.TableColumns.of(source.sql.table("accounts"), columns)), KeyRange.ALL);
-        Expr condition = source.sql.scan("SELECT * FROM s.accounts WHERE id < 0").where();
+        Expr condition =
+                source.sql.scan("SELECT * FROM s.accounts WHERE id < 0").where();
 
-        Collected none = read(sink -> source.reader.open(selection, Narrowing.ofFill(columns, condition)).snapshot(1, sink));
+        Collected none = read(sink -> source.reader
+                .open(selection, Narrowing.ofFill(columns, condition))
+                .snapshot(1, sink));
 
         assertThat(none.entries).isZero();
         assertThat(none.reached).isNotEmpty().isSorted().allMatch(place -> place > 0);

@@ -33,7 +33,8 @@ public final class ReplicaReader implements SourceReader {
 
     @Override
     public Stream log(long after, long upto, Sink<List<LoggedChange>> sink) {
-        ReplicaStream stream = new ReplicaStream(env, gates, new ReadProtocol.Select(new Selection(List.of(), KeyRange.ALL)));
+        ReplicaStream stream =
+                new ReplicaStream(env, gates, new ReadProtocol.Select(new Selection(List.of(), KeyRange.ALL)));
         stream.logThenClose(after, upto, sink);
         return stream;
     }

@@ -1,13 +1,14 @@
 package io.freshet.source.client;
 
-import java.util.ArrayDeque;
 import io.freshet.core.Check;
-import java.util.Deque;
-import java.time.Duration;
 import io.freshet.runtime.Env;
-import org.jspecify.annotations.Nullable;
-import io.freshet.source.wire.ReadProtocol;
 import io.freshet.runtime.Timer;
+import io.freshet.source.wire.ReadProtocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives one loop's streams their gates to a source. A new link costs both its ends more than a read by key does, and with TLS many
  * times more, so a stream that has had all its answers leaves its gate open for a while, for the next.

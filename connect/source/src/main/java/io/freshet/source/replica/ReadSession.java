@@ -45,8 +45,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     /** Where the last read that was completed ended, from which the next may go on. */
     private long lastPosition = Long.MAX_VALUE;
 
-    ReadSession(
-            Env env, Link<ReadProtocol.Reply> link, Replica replica, ReplicaLog log, Readers readers) {
+    ReadSession(Env env, Link<ReadProtocol.Reply> link, Replica replica, ReplicaLog log, Readers readers) {
         this.env = env;
         this.link = link;
         this.replica = replica;

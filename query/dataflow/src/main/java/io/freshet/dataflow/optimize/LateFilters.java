@@ -1,9 +1,5 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
@@ -11,7 +7,11 @@ import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Lifts a weak filter on a big table back above a join on that table's primary key. The join then uses the one index of
@@ -36,7 +36,8 @@ final class LateFilters {
             for (int side = 0; side < 2 && node.op() instanceof Op.Join join; side++) {
                 Node input = node.inputs().get(side);
                 Node table = canLift(join, side, input) ? input.input() : input;
-                users.computeIfAbsent(new WholeIndex(table, join.columns(side)), _ -> new HashSet<>()).add(input);
+                users.computeIfAbsent(new WholeIndex(table, join.columns(side)), _ -> new HashSet<>())
+                        .add(input);
             }
         }
     }
@@ -48,7 +49,9 @@ final class LateFilters {
             Node input = inputs.get(side);
             if (canLift(join, side, input) && isShared(new WholeIndex(input.input(), join.columns(side)))) {
                 int offset = side == 0 ? 0 : inputs.getFirst().width();
-                ((Op.Filter) input.op()).conditions().forEach(c -> lifted.add(c.map(expr -> Exprs.shiftColumns(expr, offset))));
+                ((Op.Filter) input.op())
+                        .conditions()
+                        .forEach(c -> lifted.add(c.map(expr -> Exprs.shiftColumns(expr, offset))));
                 sides.set(side, input.input());
             }
         }

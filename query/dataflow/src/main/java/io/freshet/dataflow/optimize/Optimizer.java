@@ -33,8 +33,7 @@ public final class Optimizer {
         List<Node> ordered = Reordering.apply(graph, Bands.find(graph, views), scans);
         LateFilters late = new LateFilters(graph, estimates, ordered);
         List<Node> reshaped = Graph.rewrite(ordered, (node, inputs) -> switch (node.op()) {
-            case Op.Join join
-            when techniques.contains(Technique.SHARED_INDEXES) -> late.join(join, inputs);
+            case Op.Join join when techniques.contains(Technique.SHARED_INDEXES) -> late.join(join, inputs);
             case Op.TopK top ->
                 Objects.requireNonNullElseGet(
                         LateParents.topK(graph, top, inputs.getFirst()),

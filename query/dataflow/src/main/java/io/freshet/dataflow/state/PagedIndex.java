@@ -194,6 +194,12 @@ final class PagedIndex implements RowIndex, Tape.Part {
         arena.clear();
     }
 
+    /** Empties it, and frees its first page too. */
+    void release() {
+        discard();
+        arena.release();
+    }
+
     @Override
     public void transfer(Tape tape) {
         arena.transfer(tape);

@@ -2,10 +2,11 @@ package io.freshet.dataflow.state;
 
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
+import io.freshet.core.row.RowFormat;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.freshet.core.row.RowFormat;
+
 /**
  * The way back for an index that a fill has set aside in a file, though it would fit on the heap. Once it proves busy, its files are
  * copied into a hashed index, a few rows between passes. The bag goes on serving meanwhile, so the copy can be dropped at any time. The
@@ -129,7 +130,8 @@ final class Rehashing implements Tape.Part {
         final int shape = bag.shape();
 
         /** At the files' next entry, if they have any more. */
-        @Nullable LayerCursor unread;
+        @Nullable
+        LayerCursor unread;
 
         Copy() {
             LayerCursor files = bag.files().all().isEmpty() ? null : bag.sumOfFiles();

@@ -139,7 +139,7 @@ final class Spiller {
         return bytes > overflow.structureBytes();
     }
 
-    /** Whether an index of this size is to end a fill in a file, even if it could stay on the heap. */
+    /** Whether an index's rows of this size are to go to a file, even if they could stay on the heap. */
     boolean isWorthAFile(long bytes) {
         return bytes > overflow.structureBytes() / LEAST_SET_ASIDE_SHARE
                 && diskBytes() + bytes <= overflow.diskBytes() / SET_ASIDE_DISK_SHARE
@@ -262,6 +262,11 @@ final class Spiller {
                         .sum();
         boolean isShort = structures - leaving > roomOfStructures(room);
         moveBiggest(isShort, room);
+        for (SpillingBag bag : bags) {
+            if (bag.wantsWriting()) {
+                write(bag);
+            }
+        }
         if (!files.isEmpty()) {
             merge();
             // The structures shrink and grow with each write, and pages that made way only for that would be read again
@@ -332,9 +337,6 @@ final class Spiller {
     private void merge() {
         long spareDisk = overflow.spareDiskBytes();
         for (SpillingBag bag : bags) {
-            if (bag.wantsWriting()) {
-                write(bag);
-            }
             if (bag.files().all().size() > 1) {
                 startMerge(bag, Math.min(spareDisk, writes.smallestMergeBytes() / MERGE_RATIO));
             }

@@ -1,10 +1,10 @@
 package io.freshet.dataflow.state;
 
-import java.util.function.ObjLongConsumer;
 import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     /** Whether the tree has been written out for a merge of everything, which would otherwise leave what it cancels. */
     private boolean writtenForMerge;
+
+    private boolean hasMovedRows;
 
     SpillingBag(HeapStore store, Spiller spiller, BagKind kind) {
         this.store = store;
@@ -101,6 +103,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         top.free();
         top = newChanges(0);
         files.clear();
+        hasMovedRows = false;
         waste.forgive();
         shape++;
         releaseOldLayers();
@@ -168,9 +171,14 @@ final class SpillingBag implements RankedBag, Tape.Part {
         return frozen != null || top.isEmpty() ? 0 : top.bytes();
     }
 
-    /** Whether searches would gain by a merge of everything, for which the changes must be written first. */
+    /** Says that the changes are mostly the last rows of a move, which might otherwise stay on the heap for good. */
+    void endMove() {
+        hasMovedRows = true;
+    }
+
+    /** Whether a move has ended, or searches would gain by a merge of everything, for which the changes must be written first. */
     boolean wantsWriting() {
-        return !writtenForMerge && changedBytes() > 0 && isWasteful();
+        return changedBytes() > 0 && (hasMovedRows || (!writtenForMerge && isWasteful()));
     }
 
     /** Starts a new tree, and gives the work of writing the old one, for any thread. */
@@ -178,7 +186,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
         Changes written = top;
         long strings = written.seal();
         frozen = written;
-        top = newChanges(strings);
+        top = newChanges(hasMovedRows ? 0 : strings);
+        hasMovedRows = false;
         writtenForMerge = isWasteful();
         shape++;
         Supplier<SortedFileWriter> writers = spiller.writerFor(kind, strings, false);

@@ -163,9 +163,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         });
         bag.addAsFile(log);
         log.clear();
-        // An emptied index would keep its first page.
-        memory.account(-memory.bytes());
-        hashed = new PagedIndex(memory);
+        hashed.release();
     }
 
     private void addNow(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
@@ -301,6 +299,16 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
                     (hash, row, offset, length, count) ->
                             bag.add(KeySearch.encode(entry, hash, row, offset, length), count));
             more = !hashed.isEmpty() && spiller.isUrgent();
+            if (hashed.isEmpty()) {
+                endMove();
+            }
+        }
+    }
+
+    private void endMove() {
+        hashed.release();
+        if (spiller.isWorthAFile(bag.changedBytes() + bag.frozenBytes())) {
+            bag.endMove();
         }
     }
 

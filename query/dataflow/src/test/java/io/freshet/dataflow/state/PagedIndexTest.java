@@ -1,7 +1,5 @@
 package io.freshet.dataflow.state;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Hashing;
@@ -14,6 +12,8 @@ import java.util.Random;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagedIndexTest {
     private static final int FILLED_KEYS = 20_000;
@@ -74,6 +74,19 @@ class PagedIndexTest {
         model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
     }
 
+    @Test
+    void oneThatIsJustTooBigLeavesNoRowsOnTheHeap() {
+        StateStore store = filled(disk.overflow(700_000, 1 << 30));
+        assertThat(store.diskBytes()).isZero();
+
+        for (int pass = 0; pass < 1000; pass++) {
+            store.relieveBetweenPasses();
+        }
+
+        assertThat(store.bytes()).isLessThan(FILLED_KEYS * 10);
+        model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
+    }
+
     private StateStore filled(Overflow overflow) {
         StateStore store = StateStore.spillingTo(overflow);
         index = store.index(1);
@@ -81,7 +94,6 @@ class PagedIndexTest {
             add(key, "v".repeat(key % 1000 == 0 ? 2000 : 1), key % 100 == 1 ? 1000 : 1);
         }
         store.stepEnded();
-        assertThat(store.diskBytes()).isPositive();
         return store;
     }
 
