@@ -1,5 +1,6 @@
 package io.freshet.connect.sinks;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.RowMultiset;
@@ -15,46 +16,54 @@ import java.util.function.Consumer;
 final class KeyCounts implements MapOwner {
     private static final int MAX_DESCRIPTION_LENGTH = 300;
     private static final int PREFETCHED = 32;
-    private static final int COUNT_BYTES = 2;
 
     private final SpillingMap countMap = new SpillingMap();
     private final RowMultiset counts = new RowMultiset(countMap);
     /** For each key that several rows have, a row that has had it. */
     private final SpillingMap repeated = new SpillingMap();
 
-    private final RowKeys keyOf;
+    private final Target target;
+
+    /** Rows, and in the same order their keys and the places of those. */
+    record KeyedRows(RowBatch rows, RowBatch keys, LongArrayList places) {}
 
     KeyCounts(Target target) {
-        this.keyOf = new RowKeys(target);
+        this.target = target;
+    }
+
+    /** Any thread may call it. */
+    KeyedRows keysOf(RowBatch rows) {
+        RowKeys keyOf = new RowKeys(target);
+        RowBatch.Builder keys = RowBatch.builder();
+        LongArrayList places = new LongArrayList();
+        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+            Slice key = keyOf.key(entry);
+            keys.add(1, key.data(), key.offset(), key.length());
+            places.add(key.place());
+        }
+        return new KeyedRows(rows, keys.build(), places);
     }
 
     /** Makes room for the keys of so many batches like this one, as far as they fit. */
-    void expect(RowBatch first, int batches, long roomBytes) {
-        long keys = 0;
-        long bytes = 0;
-        for (RowBatch.Cursor entry = first.cursor(); entry.next(); keys++) {
-            bytes += keyOf.key(entry).length() + COUNT_BYTES;
-        }
-        countMap.reserve(keys * batches, bytes * batches, roomBytes);
+    void expect(KeyedRows first, long batches, long roomBytes) {
+        countMap.reserve(first.places.size() * batches, first.keys.byteSize() * batches, roomBytes);
     }
 
-    void add(RowBatch changes) {
+    void add(KeyedRows changes) {
         long[] places = new long[PREFETCHED];
-        RowBatch.Cursor ahead = changes.cursor();
-        RowBatch.Cursor entry = changes.cursor();
-        for (int found = PREFETCHED; found == PREFETCHED; ) {
-            for (found = 0; found < PREFETCHED && ahead.next(); found++) {
-                places[found] = keyOf.key(ahead).place();
-            }
-            counts.prefetch(places, found);
-            for (int i = 0; i < found && entry.next(); i++) {
-                add(places[i], entry);
+        RowBatch.Cursor key = changes.keys.cursor();
+        RowBatch.Cursor entry = changes.rows.cursor();
+        for (int done = 0; done < changes.places.size(); done += PREFETCHED) {
+            int count = Math.min(PREFETCHED, changes.places.size() - done);
+            changes.places.getElements(done, places, 0, count);
+            counts.prefetch(places, count);
+            for (int i = 0; i < count && key.next() && entry.next(); i++) {
+                add(places[i], Slice.of(key), entry);
             }
         }
     }
 
-    private void add(long place, RowBatch.Cursor entry) {
-        Slice key = keyOf.key(entry);
+    private void add(long place, Slice key, RowBatch.Cursor entry) {
         long count = counts.add(place, key, entry.diff());
         if (count > 1) {
             repeated.put(key, Slice.of(entry));

@@ -19,6 +19,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import io.freshet.runtime.Pool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,8 @@ final class ViewIntake implements MapOwner {
     private static final Duration FAILING_VIEW_PAUSE = Duration.ofMillis(500);
     /** A subscription's first update is a copy, which a load would keep for long. A read shares the mirror's rows. */
     private static final long MOST_KEPT_BYTES = 1 << 20;
+
+    private static final int COUNTED_AT_ONCE = 8;
 
     /** Hears it on the loop. */
     interface Listener {
@@ -191,7 +196,7 @@ final class ViewIntake implements MapOwner {
         } else if (frontier == null) {
             readContents(update.changes(), moment, () -> reach(moment));
         } else {
-            read(update.changes(), 0, batch -> pending.add(batch), () -> reach(moment));
+            read(update.changes(), 0, () -> reach(moment));
         }
     }
 
@@ -229,13 +234,49 @@ final class ViewIntake implements MapOwner {
     }
 
     private void readContents(List<RowBatch> rows, Moment moment, Runnable then) {
-        read(counts == null ? List.of() : rows, 0, _ -> {}, () -> {
+        count(rows, 0, () -> {
             listener.onContents(rows, moment);
             then.run();
         });
     }
 
-    private void read(List<RowBatch> batches, int next, Consumer<RowBatch> reader, Runnable then) {
+    /** A successor waits for this, so other threads read the batches and find their keys. */
+    private void count(List<RowBatch> contents, int from, Runnable then) {
+        if (isClosed) {
+            return;
+        }
+        if (counts == null || from == contents.size()) {
+            endReading(then);
+            return;
+        }
+        isReading = true;
+        int to = Math.min(contents.size(), from + COUNTED_AT_ONCE);
+        List<Supplier<Runnable>> tasks = IntStream.range(from, to)
+                .<Supplier<Runnable>>mapToObj(number -> () -> findKeys(counts, contents, number))
+                .toList();
+        env.loop().<Runnable>compute(Pool.Priority.PROMPT, tasks, additions -> {
+            additions.stream().takeWhile(_ -> !isClosed).forEach(Runnable::run);
+            storage.whenRoom(() -> count(contents, to, then));
+        });
+    }
+
+    /** Runs off the loop, and returns what is to be done on it. */
+    private Runnable findKeys(KeyCounts keys, List<RowBatch> contents, int number) {
+        try {
+            KeyCounts.KeyedRows found = keys.keysOf(contents.get(number));
+            return () -> {
+                if (number == 0 && contents.size() > 1) {
+                    keys.expect(found, contents.size(), storage.roomBytes());
+                }
+                keys.add(found);
+                storage.noteWritten(2L * found.rows().byteSize());
+            };
+        } catch (SqlException e) {
+            return () -> listener.onEnded(e);
+        }
+    }
+
+    private void read(List<RowBatch> batches, int next, Runnable then) {
         if (isClosed) {
             return;
         }
@@ -247,21 +288,23 @@ final class ViewIntake implements MapOwner {
                 listener.onEnded(e);
                 return;
             }
-            reader.accept(batch);
+            pending.add(batch);
             if (counts != null) {
-                if (next == 0 && batches.size() > 1) {
-                    counts.expect(batch, batches.size(), storage.roomBytes());
-                }
-                counts.add(batch);
+                counts.add(counts.keysOf(batch));
             }
             storage.noteWritten(2L * batch.byteSize());
         }
         isReading = next + 1 < batches.size();
         if (isReading) {
-            storage.whenRoom(() -> env.loop().schedule(Duration.ZERO, () -> read(batches, next + 1, reader, then)));
+            storage.whenRoom(() -> env.loop().schedule(Duration.ZERO, () -> read(batches, next + 1, then)));
         } else {
-            then.run();
-            env.loop().execute(this::poll);
+            endReading(then);
         }
+    }
+
+    private void endReading(Runnable then) {
+        isReading = false;
+        then.run();
+        env.loop().execute(this::poll);
     }
 }
