@@ -1,8 +1,9 @@
-"""An UPDATE of 3 million rows in PostgreSQL puts every view of its source half a minute behind.
+"""An UPDATE of 3 million rows in PostgreSQL puts every view of its source seconds behind.
 
 Promise 5, and docs/reference/postgres-sources.md: Freshet follows "a transaction of any size".
 Steps: follow a table of 3 million rows, and another that gets 50 commits a second. Update every row of the first in one statement.
-Expected: the other table's view is never over 2 s stale, and the first's shows the commit within 5 s. Got: 32 s for both.
+Expected: the other table's view is never over 2 s stale, and the first's shows the commit within 5 s.
+Got: 2 to 4 s for both, of which the server takes up to 2 to send the commit.
 Control: CONTROL=1 follows with a subscription of PostgreSQL's instead. ROWS and MEMORY_MB set the sizes, and LAUNCHER names another build.
 """
 
@@ -66,6 +67,10 @@ time.sleep(5)
 began = time.monotonic()
 up.execute("UPDATE big SET amount = amount + 1")
 committed, meanwhile = time.monotonic(), max(stale)
+end = up.execute("SELECT pg_current_wal_lsn()").fetchone()[0]
+while not up.execute("SELECT max(sent_lsn) >= %s FROM pg_stat_replication", [end]).fetchone()[0]:
+    time.sleep(0.02)
+sent = time.monotonic() - committed
 while (total := db.execute(own).fetchone()[0]) == 0:
     time.sleep(0.02)
 late = time.monotonic() - committed
@@ -73,6 +78,6 @@ time.sleep(5)
 assert all(thread.is_alive() for thread in threads)
 verdict(
     total == ROWS and max(stale) <= 2 and late <= 5,
-    f"the UPDATE took {committed - began:.1f} s and showed {late:.1f} s later;"
+    f"the UPDATE took {committed - began:.1f} s, was sent {sent:.1f} s later and showed after {late:.1f} s;"
     f" the other view was {meanwhile:.1f} s stale before the commit, and {max(stale):.1f} s at worst",
 )
