@@ -31,7 +31,7 @@ final class ServerCollations {
             WHERE d.datname = current_database() AND c.oid = %d""";
 
     /** Checking one takes a good part of a second, and a catalog is described again at each change of it. */
-    private static final Map<Definition, Collation> CHECKED = new ConcurrentHashMap<>();
+    private static final Map<Definition, Checked> CHECKED = new ConcurrentHashMap<>();
 
     /**
      * @param sqlName what follows COLLATE on the server
@@ -48,6 +48,18 @@ final class ServerCollations {
             String rules,
             String encoding,
             String process) {}
+
+    /** One session checks it, and the others wait. Each check holds all its samples, so many at once would fill the heap. */
+    private static final class Checked {
+        private @Nullable Collation collation;
+
+        synchronized Collation get(ServerCollations asker, Definition definition) throws SQLException {
+            if (collation == null) {
+                collation = asker.check(definition);
+            }
+            return collation;
+        }
+    }
 
     private final Session session;
     private final Map<Long, Collation> known = new HashMap<>();
@@ -85,11 +97,7 @@ final class ServerCollations {
                             row.getString(8),
                             row.getString(9),
                             row.getString(10)));
-            collation = CHECKED.get(definition);
-            if (collation == null) {
-                collation = check(definition);
-                CHECKED.put(definition, collation);
-            }
+            collation = CHECKED.computeIfAbsent(definition, _ -> new Checked()).get(this, definition);
             known.put(oid, collation);
         }
         return collation;

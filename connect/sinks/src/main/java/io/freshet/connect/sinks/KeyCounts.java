@@ -1,12 +1,12 @@
 package io.freshet.connect.sinks;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.RowMultiset;
 import io.freshet.core.storage.Slice;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

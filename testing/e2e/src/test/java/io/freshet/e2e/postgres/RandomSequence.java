@@ -199,7 +199,7 @@ final class RandomSequence implements AutoCloseable {
                 return;
             } catch (SQLException e) {
                 if (!"42P01".equals(e.getSQLState()) || polls == POLLS) {
-                    throw new AssertionError(story(), e);
+                    throw new AssertionError(e.getSQLState() + " " + e.getMessage() + " in " + story(), e);
                 }
                 LockSupport.parkNanos(POLL.toNanos());
             }
