@@ -1,5 +1,6 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.mirror.follow.Owners;
 import io.freshet.mirror.forward.OwnerLink.Fitness;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,7 +59,12 @@ final class Route {
         worseTicks = best.equals(chosen) ? 0 : worseTicks + 1;
         int patience = switch (chosen.fitnessFor(shard)) {
             case GONE -> 0;
-            case POOR -> best.fitnessFor(shard) == Fitness.GOOD ? POOR_TICKS : RETURN_TICKS;
+            // After a cut, links come back in any order. A stand-in would fetch every view for calls that are about to
+            // leave it.
+            case POOR ->
+                best.fitnessFor(shard) == Fitness.GOOD && choices.indexOf(best) < Owners.COUNT
+                        ? POOR_TICKS
+                        : RETURN_TICKS;
             case GOOD -> RETURN_TICKS;
         };
         if (worseTicks > patience) {
