@@ -387,10 +387,13 @@ public final class Planner {
 
         /** Groups that went on from checkpoints together get standbys once all have caught up, since readers wait for those. */
         private boolean givesHeadStart(Group group) {
-            return group.runs(RunHealth::isSound).stream().anyMatch(this::hasHeadStart)
+            return hasHeadStart(group)
                     && situation.groups().stream()
-                            .flatMap(each -> each.runs(health -> health.isSound() && !health.isReady()).stream())
-                            .anyMatch(this::hasHeadStart);
+                            .anyMatch(each -> hasHeadStart(each) && (each.isResuming() || !each.isPublishing()));
+        }
+
+        private boolean hasHeadStart(Group group) {
+            return !group.superseded() && group.runs(RunHealth::isSound).stream().anyMatch(this::hasHeadStart);
         }
 
         private boolean hasHeadStart(Run run) {
