@@ -40,16 +40,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
-    /** A commit waits for one on its way to the source, and for one on its way back. A read waits only once. */
-    private static final Duration COMMIT_TICK = Duration.ofMillis(2);
+    /** Loops for one kind of frequent request, of which there may be so many times {@code gateway.loops}. */
+    private record Kind(String name, Duration tick, int loopFactor) {}
 
-    private static final Duration READ_TICK = Duration.ofMillis(6);
+    /** A commit waits for one tick on its way to the source, and for one on its way back. A read waits only once. */
+    private static final Kind COMMITS = new Kind("commits", Duration.ofMillis(2), 1);
+
+    /** Readers' loops work in bursts, as each confirmation lets a batch go. */
+    private static final Kind READS = new Kind("reads", Duration.ofMillis(6), 2);
 
     private final Mirror mirror;
     private final ControllerClient controller;
@@ -88,19 +91,18 @@ public final class GatewayNode implements Node {
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
         SessionDirectory directory = new SessionDirectory(watching);
-        BiFunction<String, Duration, RequestLoops> loops = (name, tick) -> {
+        Function<Kind, RequestLoops> loops = kind -> {
             List<SqlServer> servers = new ArrayList<>();
-            for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
-                NettyEnv loop = env.fork(name + "-" + i);
+            for (int i = 1; i <= kind.loopFactor * env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
+                NettyEnv loop = env.fork(kind.name + "-" + i);
                 Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, targets);
-                SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, tick);
+                SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, kind.tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
             }
             return new RequestLoops(env, servers);
         };
-        SqlServer.Places places = new SqlServer.Places(
-                loops.apply("commits", COMMIT_TICK)::serverFor, loops.apply("reads", READ_TICK)::serverFor);
+        SqlServer.Places places = new SqlServer.Places(loops.apply(COMMITS)::serverFor, loops.apply(READS)::serverFor);
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {

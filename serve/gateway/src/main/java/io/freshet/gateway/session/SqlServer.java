@@ -43,7 +43,7 @@ public record SqlServer(
                 cluster,
                 feeds,
                 new Statements(
-                        Math.toIntExact(3 * cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
+                        Math.toIntExact(4 * cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
                         SystemCatalog.OBJECTS,
                         cluster.meters(),
                         cluster.env().random()),

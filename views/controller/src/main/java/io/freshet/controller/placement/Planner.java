@@ -393,7 +393,8 @@ public final class Planner {
         }
 
         private boolean hasHeadStart(Group group) {
-            return !group.superseded() && group.runs(RunHealth::isSound).stream().anyMatch(this::hasHeadStart);
+            return !group.superseded()
+                    && group.runs(RunHealth::isSound).stream().anyMatch(this::hasHeadStart);
         }
 
         private boolean hasHeadStart(Run run) {
