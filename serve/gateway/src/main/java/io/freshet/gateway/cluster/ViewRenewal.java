@@ -149,14 +149,13 @@ public final class ViewRenewal {
     }
 
     private void request(List<Long> firsts, List<CatalogChange> renewed) {
-        var _ = controller
+renewed.forEach(ViewRenewal::announce);
+var _ = controller
                 .changeCatalog(renewed)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             isAsking = false;
-                            if (failure == null) {
-                                renewed.forEach(ViewRenewal::announce);
-                            } else {
+                            if (failure != null) {
                                 firsts.forEach(first -> shares.put(first, Math.ceilDiv(firsts.size(), 2)));
                             }
                             firsts.forEach(first ->
