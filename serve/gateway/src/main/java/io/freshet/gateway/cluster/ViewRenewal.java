@@ -149,8 +149,8 @@ public final class ViewRenewal {
     }
 
     private void request(List<Long> firsts, List<CatalogChange> renewed) {
-renewed.forEach(ViewRenewal::announce);
-var _ = controller
+        renewed.forEach(ViewRenewal::announce);
+        var _ = controller
                 .changeCatalog(renewed)
                 .whenCompleteAsync(
                         (_, failure) -> {
