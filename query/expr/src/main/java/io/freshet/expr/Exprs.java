@@ -195,12 +195,6 @@ public final class Exprs {
         return replaceColumns(expr, column -> inputs.get(column.index()));
     }
 
-    /** Replaces the parameters with their values. */
-    public static Expr bindParameters(Expr expr, List<Datum> values) {
-        return transform(
-                expr, node -> node instanceof Expr.Param p ? new Expr.Literal(values.get(p.index()), p.type()) : node);
-    }
-
     /** Whether it reads no column, parameter or clock. */
     public static boolean isConstant(Expr expr) {
         return !anyMatch(expr, e -> e instanceof Expr.Column || e instanceof Expr.Param || e instanceof Expr.Now);

@@ -178,11 +178,6 @@ public record RowBatch(int size, byte[] data) {
             return length;
         }
 
-        /** Reads where the next entry will go, only to bring that into the processor's cache. */
-        public int touchEnd() {
-            return length < data.length ? data[length] : 0;
-        }
-
         /** Returns the entries so far, and empties the builder. */
         public RowBatch build() {
             RowBatch batch = size == 0 ? EMPTY : new RowBatch(size, Arrays.copyOf(data, length));
