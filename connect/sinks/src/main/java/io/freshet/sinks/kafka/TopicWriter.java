@@ -67,9 +67,12 @@ final class TopicWriter {
                 0,
                 topic.getBytes(UTF_8),
                 progress.endingAt(ends()).toBytes()));
+        // The client's commit has been seen to overtake a record that was sent just before it: see journal/sinks.md.
+        producer.flush();
+        long offset = written.get().offset();
         producer.commitTransaction();
         isInTransaction = false;
-        progressOffset = written.get().offset();
+        progressOffset = offset;
     }
 
     /** That of the last progress that it committed. */
