@@ -147,7 +147,7 @@ final class RandomSequence implements AutoCloseable {
         try (freshet;
                 Subscriber _ = visits) {
             reconnect();
-            Following.rows(
+            Following.define(
                     freshet,
                     "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$smissed, %1$sv0, %1$sv1 CASCADE".formatted(prefix));
             for (String name : Following.rows(
@@ -195,7 +195,7 @@ final class RandomSequence implements AutoCloseable {
         script.add("-- Freshet: " + statement);
         for (int polls = 0; ; polls++) {
             try {
-                Following.rows(freshet, statement);
+                Following.define(freshet, statement);
                 return;
             } catch (SQLException e) {
                 if (!"42P01".equals(e.getSQLState()) || polls == POLLS) {
