@@ -59,4 +59,7 @@ Two it missed, and real servers showed:
 ## Left over
 
 - `PostgresSourceDef` still has PostgreSQL's servers and publication, and `Upstream` its oids. The gateway is given a `SourceAdmin`, and no longer depends on the connector.
+- Outside the connector, about 40 files of the product still name one of those two records. Both are in the stored catalog, so hiding their fields is a change of format.
+- The connector's own decisions are still threads and JDBC, which only real servers test: `Evidence`, the proofs from log files, and the decoder with its drafts.
+- `TableNames` still invents names in place of the upstream's schemas, and `FollowedNames` and `UsedNames` still ask the primary. Both are released behaviour.
 - The probe is wired into the controller by itself. `Timeline`, `Visibility` and `Mark` are in the interface in PostgreSQL's shapes. MySQL could fill them. Kafka would need a cursor of its own on each batch.

@@ -47,10 +47,34 @@ Wrong guesses:
 - That a parallel insertion would take 200 ns. The first took 900: each thread read blocks that another core had unpacked, and the threads' counters shared cache lines.
 - That the slow first seconds were the compilers' queue. Parsing took 26 CPU seconds with more compilers, against 32, and the whole gained nothing that could be told from the host's noise.
 
+## A second pass
+
+Each line is one run on 32 quiet cores, with memory that had been touched before and the table in the server's cache. Four `COPY` sessions then take 3 s. Runs differ by about half a second.
+
+| | s | CPU s | of which parsing, and the helpers' inserting |
+| --- | --- | --- | --- |
+| Before | 11.3 | 115 | 28, 33 |
+| Prefetching in three passes: the page, its arrays' lengths, and then the slot and the end | 10.1 | 100 | 24, 26 |
+| ... with ten threads for the collector | 9.8 | 103 | 26, 26 |
+| ... and less inlining. Not kept. | 10.7 | 102 | 25, 27 |
+| ... or eight sessions. Not kept. | 10.9 | 119 | 34, 29 |
+| On another machine: native LZ4, fields parsed from their bytes, and two batches at once for each session | 11.8 | 100 | 13, 30 |
+| With three batches, 64 MB in flight instead of 32, eight threads for the collector, and Raft's appends of 8 MB instead of 2 | 9.8 | 87 | 13, 25 |
+| ... or appends of 2 MB, 15 helpers and no marking. Not kept. | 9.8 | 88 | 12, 31 |
+| ... or appends of 2 MB, regions of 16 MB and a first heap of 1 GB. Not kept. | 9.7 | 92 | 13, 26 |
+
+The three changes to parsing were not timed apart. In a profile on a busy machine, LZ4 in Java was over two fifths of it: each use of `Unsafe` goes through a check, whose counter all threads share until the code is optimised.
+
+Wrong guesses:
+
+- That the sessions were the limit. With eight, the rate was the same. Counters in `Copier` then showed five or six chunks waiting for the log at all times, and under three being read.
+- That Raft was, since it sends a follower one append at a time. Appends four times as big gained nothing that could be told from noise, and were not kept.
+
 ## What is left
 
-**The targets are missed.** Of 11 s, 1 goes before the first chunk and 4 on the first fifth of the rows, while code is compiled and the pages are made. The rest comes at 3 million rows a second, where the four sessions could give 4.
-Insertion takes about 50 CPU seconds, half of them misses of the cache, and parsing and compressing 30. Sharing a table between voter and replica would save most.
+**The time is missed.** The first chunk comes after 1.3 s, and the first fifth of the rows takes 2.7 more, while the heap grows and the pages are made. The rest comes at 3.2 million rows a second.
+That is the pace of the leader's loop, which takes 6 CPU seconds and stands still for 1.3 s of collections. Nearly half of its time goes on sending each chunk four times, to two voters and two replicas, with three copies in memory each time.
+A replica that shared its node's voter's table would halve that, and save two fifths of the inserting and of the memory. On memory that a virtual machine has never touched, the first line took 21.5 s and 154 CPU seconds.
 
 With 24 GB for the cluster instead of 100, the table spills several times: 23 s, 275 CPU seconds and 13 GB of disk, in one run. About 140 of those seconds went on RocksDB's files, their compaction, lookups in them, and checkpoints.
 

@@ -80,3 +80,21 @@ The first try paused for 30 ms whenever a read had waited. **It took 41 s instea
 In that run the draft was the limit, with 72% logged at the commit. It may now have 1 MB waiting instead of 256 kB, and old rows in memory are prefetched on the loop instead of looked up by helpers. Neither was timed by itself.
 
 At `f26c3bd4`, in one run on a quiet machine, the `UPDATE` took 12.1 s and showed 4.0 s later, within the 5 s. The other table was 2.1 s stale before the commit and 4.1 s at worst, so its 2 s are still missed.
+
+## What is left is the WAL sender's own loop
+
+| One quiet run each | the `UPDATE` | the sender's CPU | the server sends the commit after | Freshet has its moment after | both views show it after |
+| --- | --- | --- | --- | --- | --- |
+| parts of 16 MB | 10.9 s | 12.9 s | 2.18 s | 2.29 | 2.97 |
+| parts of 2 MB | 12.7 | 13.2 | 0.68 | 0.75 | 2.25 |
+
+The sender needs 13 s whatever the parts' size, so it ends as far behind as the `UPDATE` is quicker than that. Smaller parts were meant to stay in its cache, and gained nothing.
+
+The guess had been that packets were still most of its 7 s in the kernel. By `perf`, on a busy machine, they are 4%. A `recv` that finds nothing is 26%: `WalSndLoop` looks for the reader's replies before each record of the log.
+A `send` for each row is another 23%. No reader can change either.
+
+| To get under 2 s | Why it was not built |
+| --- | --- |
+| `pg_logical_slot_peek_binary_changes`, which makes neither call | Each call decodes an open transaction again from its start. |
+| A second slot for the other tables | Its sender still reads and decodes every record, which is over half of the cost. It doubles the server's work, and a moment would need both streams. |
+| Let the other view step before the big one | It saves the 0.7 to 1.5 s of the workers' step, but the first run had missed by then. The two views share a group, which steps as one. |

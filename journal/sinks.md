@@ -41,3 +41,25 @@ times the steps that change rows, as it does for subscribers, and keeps the othe
 | `6ac6dbb3`: binary `COPY`, encoded on four threads | 7.3 s | 11.1 s | 18.7 s, and 16.1 s into Kafka |
 
 The server writes each row twice and then builds the index, so a staged load can't be as quick as one `COPY`. Staging through several connections was not tried.
+
+## A namesake lost its rows
+
+A table counted as a sink's if `freshet_progress` had a row for its name, and that row outlives the table. So a user's later table of that name was "repaired" to equal the view (fixed in `2f4046ff`).
+A topic that was made again had the same hole.
+
+| What tells the table | Why not |
+| --- | --- |
+| Its file number, which was stored already | `VACUUM FULL` changes it, and the sink would then refuse its own rows. |
+| Its oid as a number | A dump changes it. |
+| A comment, or the name of its index | Only the table's owner may set those, and a sink need not be that. |
+| **A `regclass` column, set by the first load** | A dump writes it as a name, and reads it back as the new oid. |
+
+## A gateway that can't reach the view
+
+It went on renewing its lease, and the sink stood still. To move every sink that lags would pass them round whenever a source is down, and each move of a topic counts its keys again.
+Having standbys report their moments needs a message for each sink and gateway. So the holder decides: after 2 s with no news and no reason, it asks the stores, and gives the sink up if the view's store is silent while the controller knows of no stall.
+
+## Three brokers
+
+`sink-brokers.py` was the first run over TLS and SCRAM, with replicas, and with a first load whose holder is killed. It found no wrong record. A certificate of another authority was refused, but with only
+"Path does not chain with any of the trust anchors", so the message now names the handshake and the options. After a broker is killed the sink is current again in 10 to 15 s, of which Kafka's controller waits 9 for the broker's session to end.
