@@ -91,6 +91,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [What a big step costs in the dataflow](big-step-state.md)
 - [Big steps without lockstep](free-passes.md)
 - [Idle cores, pauses, and a cluster's first big step](first-big-step.md)
+- [Cheaper big steps, and why placing threads doesn't help](cheaper-big-steps.md)
 
 ## Serving clients
 

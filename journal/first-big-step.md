@@ -92,3 +92,5 @@ A fill's first rows reach the slices after 5.8 s, which go on cold code: binding
 - **Computing before the commit.** The pieces arrive 1.1 to 1.9 s before the seal. A holder gains nothing by starting then, since the oldest commit that waits is as much older. A standby could, but its output would start from
   a version that the stores have left, so shards and mirrors would have to take the holder's later steps back out of it.
 - **Exchanging before a partial aggregate of many groups**, and **keeping only the values near a `min` or `max` in order**. Each is about a fifth of the group over `shipments` alone. The first would put a hot key's rows on one slice.
+
+[The next entry](cheaper-big-steps.md) timed the moving of threads again, and removed it.

@@ -17,6 +17,7 @@ Full Lumen on quiet 32-core EPYC machines, one run each, measured for 15 to 20 s
 | the same | 200, 6 | 104 | 275 | 5.3 + 1.4 standing by | 16.9 | 45 | 28 |
 | the same | 2, 2 | 73 | 143 | 4.4 | 14.0 | 9.7 | 20 |
 | `37ac3e8e`: copied standbys, 8 slices, a leaner exchange | 200, 2 | 73 | 200 | 2.8 + 1.1 standing by | 13.2 | 7.7 + 33 | 22 |
+| `c24cc197` | 200, 2 | 70 | 117 | 4.4, with those standing by | 13.1 | | 16 |
 
 So 200 workers had not regressed: the run that gave no output was on a host that was short of cores. From six at work to two, the compilers' part of the fill fell from 40 CPU-seconds to 11,
 and replicas' cores from 1.0 to 0.8.
@@ -57,5 +58,5 @@ each wake-up, in cold code. Those two loops no longer watch for stalls four time
 ## Under faults
 
 One run of `node-loss` at `37ac3e8e`. The worker, the replica, and the followers and leaders of a source and a store each kept the worst freshness under 350 ms, and the controller's leader cost 391.
-The killed gateway cost **1,020 ms**, where the target is 600: for two seconds the other gateway's own subscribers waited while it took in 6,000 more. That was not traced.
+The killed gateway cost **1,020 ms**, where the target is 600: for two seconds the other gateway's own subscribers waited while it took in 6,000 more. That [turned out to be the driver's](cheaper-big-steps.md#a-killed-gateway).
 A rolling restart was cut off after 162 s by the trial's own time limit, and gave no figure.
