@@ -59,6 +59,12 @@ Nothing can see that a function's body has changed. If that slips through, the c
 - Gateways planned 600 views on the loop of the controller's client, 100 ms at a time, and each slice was a change of the catalog. The 24 views that changed went through
   at least 15 groups, the raise took 23 s, and freshness reached 1.4 s. That was at a fiftieth of Lumen on a busy machine. Off the loop and 200 at a time, they take 4 groups.
 
+The guard was run with the second build's classes. Its version 5 is this build's, line for line, and its version 6 differs in just the patched records and function.
+Without its line for Tokyo, version 5 fails.
+
+One upgrade over a PostgreSQL source, under a writer, had ten views. Those with an enum, a join, JSON, `now()` and a renamed column were kept. The ones with `round` or Tokyo were replaced,
+with a reader of theirs, and so was one whose table had gained a column. The five whose answers were compared were right.
+
 ## Measured
 
 ```sh
