@@ -119,6 +119,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Changing a cluster while it serves](membership-and-moves.md)
 - [Upgrading without a stop](rolling-upgrade.md)
 - [Restarts and catching up](restarts.md)
+- [Where the time goes after `kill-all`](kill-all.md)
 - [Restarts, failures and a big COPY at full load](worst-moments.md)
 - [Machines that are slow but answer](sick-machines.md)
 - [A machine that never returns](lost-machines.md)
