@@ -109,3 +109,11 @@ The wrong guess was that 5 million rows would show what 20 million cost. A row c
 a voter's sixth of the heap. It then spills five times over, and each later row is first looked for on disk. Sizing the maps in advance was given up for that reason: it helps only tables that fit.
 
 Next to try: profile at full size; skip the lookup for rows that the stream can't have touched; let a node's voter and replica share one table; and write chunks straight to sorted files on several threads.
+
+## Ten thousand sequences
+
+A sequence of `PostgresSequencesTest` cost 6 CPU seconds. With `FRESHET_MEMORY_MB=11900` the launcher plans for a small machine, with no optimising compiler and one shard, and it costs about 2.5.
+One cluster makes under three a second however many lanes it has, so long runs use several clusters side by side.
+
+At a load of 220, three of five clusters failed 12 sequences in their first rounds. No row was wrong: `CREATE MATERIALIZED VIEW` gave an error, which the test's report left out. Just those three had elected a controller while their gateways stood still for 4 to 6 s,
+so it was probably `57P03` or `40003`. An earlier profile had shown gateways collecting garbage while each of many such statements checked the same ICU collation. Now one checks it, and the others wait. The test names the error, and repeats a definition after those two, as clients are told to.

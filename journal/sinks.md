@@ -63,3 +63,22 @@ Having standbys report their moments needs a message for each sink and gateway. 
 
 `sink-brokers.py` was the first run over TLS and SCRAM, with replicas, and with a first load whose holder is killed. It found no wrong record. A certificate of another authority was refused, but with only
 "Path does not chain with any of the trust anchors", so the message now names the handshake and the options. After a broker is killed the sink is current again in 10 to 15 s, of which Kafka's controller waits 9 for the broker's session to end.
+
+## A commit that overtook its progress
+
+The checker found one transaction in about 15,000 whose rows were committed with no record on the progress topic. The sink had sent that record and called `commitTransaction`, which is meant to flush first.
+But in `kafka-clients` 4.4.0 the sending thread asks whether any batch is unsent, and only then takes the lock under which it looks for a commit. A `send` and a commit that both fall in between would pass the record by.
+That is read from the client's code, and was not reproduced. The sink now waits for the broker's answer to that record before it commits.
+
+## A topic's takeover
+
+| 5 million keys, one quiet run each | after a kill | after a pause |
+| --- | --- | --- |
+| At first | 4.3 s | 4.9 s |
+| Standbys load the client beforehand; the counts' map is sized at once, and prefetched | 4.1 | 4.2 |
+
+The guess had been that the map's growth was most of it. A profile then had 2.2 s on the sinks' loop: 0.6 to merge the mirror's runs, 0.5 to find keys, and 1.0 in the map. The first two now run on other threads.
+The time still grows with the view. Counts that standbys kept up would end that, at the price of that memory on every gateway.
+
+A load of a table took 11.0 s in the same run, where `COPY` took 8.4 s into the keyed table and 4.6 s into one with no index. The server's `INSERT` took 3.0 s and the index 1.2.
+The rest goes on the gateway's fetching and sorting of a view that nobody had read, and on staging.
