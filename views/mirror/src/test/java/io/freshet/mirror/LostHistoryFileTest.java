@@ -52,19 +52,23 @@ class LostHistoryFileTest {
         StoreCluster cluster = start(1L << 30);
         Dispatcher dispatcher = current(cluster);
         cluster.sim.network().isolate("gateway-1");
-        cluster.runSeconds(12);
+        cluster.runSeconds(8);
+        Moment missed = cluster.latest();
+        cluster.runSeconds(1);
         Moment left = dispatcher.moment();
         cluster.sim.network().heal();
-        cluster.sim.runUntil(() -> !dispatcher.moment().equals(left));
+        // The first steps may have waited in the old link, and be no part of the replay.
+        cluster.sim.runUntil(() -> dispatcher.moment().tickMicros() > left.tickMicros() + 2_000_000);
         assertThat(dispatcher.isCurrent()).isFalse();
         SimNode gateway = cluster.sim.node("gateway-1");
         gateway.pause();
-        cluster.setWriting(false);
         cluster.runSeconds(45);
         gateway.resume();
-        cluster.setWriting(true);
 
         cluster.sim.runUntil(dispatcher::isCurrent, Duration.ofSeconds(5));
+        assertThat(dispatcher.updates)
+                .as("the end of the replay")
+                .noneMatch(update -> Math.abs(update.moment().tickMicros() - missed.tickMicros()) < 500_000);
         assertThat(cluster.stores()).allMatch(name -> cluster.sim.node(name).isRunning());
     }
 
