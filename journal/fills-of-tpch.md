@@ -52,6 +52,18 @@ the load, which kept the threads from running together. One run each on 32 idle 
 
 None was taken: the last is within the noise of which replica has a copy, and its price for Lumen wasn't measured. We also suspected false sharing between slices. But warm fills on two cores took no less CPU than on 32.
 
+A later profile of all 22 fills had 42% of the workers' samples in the first compiler's code, 38% in the optimiser's, and 12% in compiling. Each new query takes branches that optimised code had left out, and so sends it back.
+`PerMethodTrapLimit=1` has the next compilation keep them all. One run each, in turn, at a load of 30 to 50:
+
+| options on every node | CPU s | times PostgreSQL |
+| --- | --- | --- |
+| none, but with a profiler in the workers | 166 | 7.1 |
+| `PerMethodTrapLimit=1` | 145 | 5.8 |
+| the same, with the three options for less inlining | 132 | 5.5 |
+
+That is the best lead. It was not taken, since it has run neither on idle cores nor under Lumen. A second is that a tenth of the samples were in the JDK's own code for `VarHandle`s,
+whose counters every cold method shares.
+
 ## Figures
 
 One run of the parts `alone` and `once` of `bench/tpch.py 1` at `5fe793c7`, on 32 idle cores with 45 GB planned, and with the useless `C1MaxInlineSize=6` on the workers. All answers were right.
@@ -69,5 +81,4 @@ As one-off queries, twenty took 0.4 to 4.9 s. q18 and q21 took 17 s each, since 
 ## What is left
 
 - **Workers take three quarters of the time,** and their warm profile is flat: about 1 µs for a row that is decoded, packed, exchanged, logged and sorted. PostgreSQL reads a few thousand rows by an index for q2, q19 and q20, where a view must store them all.
-- **State** is mostly structures just under the size at which they move to files. That limit is for each slice, so with 16 an index keeps up to 64 MB on the heap and a table of groups 256. Lowering it would meet the figure by making Lumen's probes dearer.
-  Smaller records would not: an index spends 34 bytes on a row, and a group with a `min` about 70, and more for each value.
+- **State** was mostly structures at about the size at which they move to files. Indexes have since been [set aside](indexes-set-aside.md).

@@ -68,6 +68,21 @@ TPC-H's queries 1 to 17 at scale 1 answered rightly as plain `SELECT`s, in 0.7 t
 
 One row of a followed table of 20 million took 265 ms. The cluster was still busy after the copy, at over a core, which hid the read's own CPU time: 93 ms a read is all of it divided by the reads. We did not find where the time goes. A filter on that table took 24 s.
 
+## Later runs
+
+One run each at `0604f8da`, on 32 otherwise idle cores.
+
+`bench --scenario heavy-query` at full size answered five joins of all shipments and orders, in 3.8 to 5.0 s each. Freshness was 72 ms at p99 and 155 at worst, at 40,000 commits a second, with no wrong answer.
+
+`bench/serving.py --seconds 3` and `bench/plans.py` ran side by side, and the first was cut off before `count(*)` and the groups of all. Ten of its twelve reads took 0.7 to 2.9 times PostgreSQL's CPU. The first, by key, took 8.6 times
+while the indexes were being built, and the join of one row 10.3 times, or 1.08 ms. The geometric mean of the twelve is 2.2.
+
+That join waits 5.9 ms for its moment, so four clients make only 680 a second, and its code is still being compiled when the run ends. On a busy machine, compiling was 62% of the gateway's samples and the join's operators 5%. So a
+special path for small joins would gain little, and was not built. Reading both views at their latest common moment would spare the wait, but a join would then no longer see its session's writes.
+
+Each read of a replica used to open a connection of its own. A gateway now keeps the link for the next. One followed row of 20 million took 5.7 to 8.7 ms in four samples, where `5fe793c7` had 15. Its CPU time above idle
+was 2.4, 7.5, 3.0 and 6.4 ms, against an aim of 5. The cluster was still busy after its copy, and the link's own gain was not measured.
+
 ## What is left
 
 - **A read by key from few clients** wakes a thread four times: the client's loop and the mirror's, before and after the store's confirmation. System calls were over a third of the samples of `max`. Each client loop could ask the leader for the view's version itself, and
