@@ -126,6 +126,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A machine that never returns](lost-machines.md)
 - [Lumen on 40 and on 250 machines](real-machines.md)
 - [Ten times Lumen](ten-times-lumen.md)
+- [A zone that is lost, and returns](lost-zone.md)
+- [A thousand workers](thousand-workers.md)
 - [A billion rows](billion-rows.md)
 
 ## Testing

@@ -58,3 +58,23 @@ it guesses that all state must fit in memory. At 101 million rows it also began 
 
 - *Spilled state will be the limit.* A step computes for 1.3 ms.
 - *The simulator has shown that the controller copes with 30 sources.* It has no big loads, and those are what make sources miss moments.
+
+## With standbys and default settings
+
+The first such run took over 530 bytes a row, and its answers could not be recomputed: the driver asked for another copy's log after that had been dropped. It now reads the log each minute.
+
+A trial of 101 million rows showed 175 bytes a row in voters and replicas. Each kept a third of its heap full of whatever rows had come last, though most of its table was on disk. Now the allowance shrinks as maps spill,
+down to 128 MB. That trial's four machines ran out of disk in the fill.
+
+One run of 120 s at `ed8b623a`: 1,012,530,572 rows on 48 machines of 6 cores and 24 GB, with 12 gateways.
+
+| | measured | goal |
+| --- | --- | --- |
+| load and fill | 5.7 and 8 minutes | |
+| commits a second | 39,991 | 40,000 |
+| freshness p50, p99 and worst, by copy | 108 to 134, **261 to 587**, and 608 to 986 ms | p99 250 |
+| peak resident memory | 463 GiB, or **491 bytes a row**: workers 323, voters 50, stores 37, replicas 27, gateways 24 | 150 |
+| answers | 540 recomputed. None was wrong, and there was no phantom. | |
+
+Voters and replicas now take 82 bytes a row. Workers take 343, since they fill what room they are given with filters and copies of pages. We left that: with heaps of 1.1 GB and no standbys they took 127 bytes a row,
+so smaller caches alone would not reach the goal. At the p99 a moment took 101 ms, the exchange between key ranges 88, and applying 66.

@@ -21,3 +21,6 @@ drew the same dead one again, and each try waited longer. A worker whose orders 
 
 `bench --scenario machine-gone` at a tenth of Lumen, with four agents on one busy host and 10 s of patience, one run at `dc6c2021`: seven nodes moved, and no answer was wrong.
 Freshness was 1.3 s at worst when the machine fell silent, and 0.53 s afterwards. Requests that the driver had on the silent gateway waited until it died, since the driver has no timeout for them.
+
+At full load, on 11 virtual machines with 30 s of patience, one run at `ed8b623a`: the machine of the `shipments` primary, two other voters, a replica and a worker fell silent for 78 s, and then came back.
+Its voters and its replica were placed elsewhere. Freshness was 868 ms at worst, a commit waited 1.03 s, and all 116 recomputed answers were right.

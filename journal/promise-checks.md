@@ -88,7 +88,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
 | P40 | The same, during `freshet restart`. | held at `38105ffe` | 1.0 s at worst in three runs of [the benchmark](bugs/rolling-restart-puts-views-behind.md). |
 | P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](runs-under-faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). |
-| P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md), and 1.4 s in a rolling restart. Under a light load, `partition` cost 1.5 s at worst, at `a71dde28`. With five gateways at `c2f4851c`, a subscriber of the one that was cut off was 6.3 s behind, on a busy machine. The cause is not known. Six later cuts among four gateways cost 1.7 s at worst. |
+| P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md), and 1.4 s in a rolling restart. Under a light load, `partition` cost 1.5 s at worst, at `a71dde28`. With five gateways at `c2f4851c`, a subscriber of the one that was cut off was 6.3 s behind, on a busy machine. [A likely cause](lost-zone.md#what-the-logs-showed) has been removed. Six later cuts among four gateways cost 1.7 s at worst. |
 | P43 | P37, for those views. | not checked | Not checked as a whole since the fix of [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). Earlier: `FRESH` for the other views in `lag-all`, `partition`, `standby-lag` and `cut`, under a light load: 0.25 s at worst. |
 | P44 | The time until every subscriber is current. | **broken** at `41958d1f` | Open: [three-failures-recover-slowly](../bugs/timed/three-failures-recover-slowly.py). After a wrong clock, the views of P17 stay stale too. |
 | P45 | `status`, the nodes' pids and the last frontiers, within 2 minutes. | **broken** at `890bf751` | Open: [huge-row-unseats-its-primary](../bugs/timed/huge-row-unseats-its-primary.py). Otherwise: `RECOVERS`, `STAYS_UP`; [replacing-a-view-and-creating-its-dependent-kills-the-workers](../bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). Wrong clocks are under P17. |

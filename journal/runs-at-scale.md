@@ -22,7 +22,8 @@ for a machine, and some lost 30 to 50% of their time to other guests. The builds
 Of the ten copies' answers 1,050 were recomputed, one sample in 20, and 210 with 200 workers. None was wrong, and no phantom was seen. `source.retention_seconds` was raised
 late in the run of ten copies, so that the driver could fetch the rows to recompute from.
 
-1,000 workers, a rolling restart and delay between zones were measured only with [an earlier design](real-machines.md#results). 1,500-byte packets have not been measured.
+Later runs have their own entries: [ten copies](ten-times-lumen.md#the-third-run-of-ten-copies), [1,000 workers](thousand-workers.md) and [a billion rows](billion-rows.md#with-standbys-and-default-settings).
+A rolling restart and delay between zones were measured only with [an earlier design](real-machines.md#results). 1,500-byte packets have not been measured.
 The [journal](ten-times-lumen.md) has the runs that failed.
 
 While a gateway restarts, clients that move to the next in a list all come to one. Give each gateway room for two gateways' clients.

@@ -37,6 +37,8 @@ And at full size, which takes 300 and 360 cores:
 14. Do 1,000 workers form in a minute, and keep a p99 of 300 ms under views that need half of them?
 15. Are a billion rows' answers right, and how much memory do they take now?
 
+Last comes question 2 again, for five minutes and then through lost machines and a lost zone, with six gateways for each copy. A few spare machines are started, and those that lose most time to other guests are left out.
+
 ## The runs
 
 One of each, in order, in 564 core-hours. [Another entry](runs-at-scale.md) has the machines and the figures of those that ended. **Every goal for ten copies was missed.**
@@ -54,7 +56,31 @@ The last run does not show that the driver was not the limit. Relays' round trip
 to catch up on. After the machines were lost the p50 stayed at 160 to 205 ms. At about 395 s we raised `source.retention_seconds` to 3,600 and restarted one replica for each copy, to keep the rows for recomputing.
 In these runs a gateway gave up on a silent owner after 0.6 s. The present 0.25 s has not run at this size.
 
-1,000 workers under heavy views were not run. What each change gained was not measured by itself.
+What each change gained was not measured by itself. Questions 7, 10 and 13 are answered in [the lost zone](lost-zone.md), 8 and 14 in [a thousand workers](thousand-workers.md),
+9 and 15 in [a billion rows](billion-rows.md#with-standbys-and-default-settings), and 12 in [lost machines](lost-machines.md).
+
+## The third run of ten copies
+
+It ran at `51d10ea3` with default settings, on 36 machines of 4 cores, 15 workers of 8 and 60 gateways of 4, with 50 relays. Together with questions 7 to 15 it took 626 core-hours.
+After 300 s, a machine with a follower of the controller and voters of other groups was destroyed, and replaced with an empty one. Then a zone was cut off. All 1,060 recomputed answers were right, with no phantom.
+
+**The goals for freshness were missed again, and the driver was again a limit.** These machines were slower: a tunnel was 64% busy at 105,000 packets a second, where the last run's were 76% busy at 196,000.
+
+| | the four copies whose relays' round trip had a p99 under 160 ms | the other six, at 1.6 to 8.2 s | goal |
+| --- | --- | --- | --- |
+| p99 of the whole 300 s | 331 to 449 ms | 1.1 to 7.7 s | 250 ms |
+| worst | 1.7 to 2.7 s | 6.6 to 21 s | 2 s |
+| the machine lost and replaced | 1.0, 1.1, 2.8 and 12.9 s | 1.2 to 30 s | 2 s |
+| the zone cut off | 3.1 to 5.6 s | 2.7 to 13.4 s | 2 s |
+| its gateways' clients | 5.9, 7.1, 8.6 and 23 s | 5.4 to 283 s | 5 s |
+
+- The drivers sent 385,000 commits a second, not 400,000. In six copies the median commit waited for seconds, and in all ten the median read waited 16 s or more. A driver has connections for requests of 100 ms, and falls behind for good when they take longer.
+- Subscribers on starved relays gave up on each login and tried again, from before any fault. The longest waits of "its gateways' clients" are theirs.
+- The cluster used 142.9 cores. One copy with as many clients to a gateway used 14.2 at `ed8b623a`, at a p99 of 162 ms. That is 10.1 times, for 96% of the commits and on a later build. Against one copy on three gateways, it is 14.4 times.
+- The cut came 39 s later than planned, so nine drivers had stopped timing when the zone returned.
+- A five-second test of each machine's speed did not foretell which would lose time to other guests.
+
+The worst of 12 and 24 s in the second run has the same look. About 95 views were behind at a time, which is one subscriber loop's share, and so one relay's.
 
 ## Decisions
 
@@ -72,8 +98,6 @@ In these runs a gateway gave up on a silent owner after 0.6 s. The present 0.25 
 
 ## What to look at next
 
-None of these has been profiled.
-
-- `MomentLog.lastAt` scans the log for each subscriber that resumes. That may be what stalls the controller after a zone returns.
-- A lost gateway's clients seem to time out on overloaded gateways in turn, and then wait 15 s on a dead one. A stall in forwarding is not ruled out.
-- Gateways use nearly half of all cores. On machines that carry more packets, fewer of them would batch better.
+- Moments take 38 ms at the median among 30 sources, and 16 among six. The controller's loop also plans, so they may need a loop of their own.
+- The driver's pools of connections should grow with the time that requests take, and its subscribers should wait longer after each failed login.
+- Gateways use half of all cores. On machines that carry more packets, fewer of them would batch better.
