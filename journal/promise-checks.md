@@ -88,7 +88,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
 | P40 | The same, during `freshet restart`. | held at `38105ffe` | 1.0 s at worst in three runs of [the benchmark](bugs/rolling-restart-puts-views-behind.md). |
 | P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](runs-under-faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). |
-| P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md), and 1.4 s in a rolling restart. Under a light load, `partition` cost 1.5 s at worst, at `a71dde28`. With five gateways at `c2f4851c`, a subscriber of the one that was cut off was 6.3 s behind, on a busy machine. [A likely cause](lost-zone.md#what-the-logs-showed) has been removed. Six later cuts among four gateways cost 1.7 s at worst. |
+| P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md). With five gateways at `c2f4851c`, a subscriber was once 6.3 s behind. `f78d0475` fixed a likely cause, and five blows to gateways and a partition then cost 1.8 s at worst, under a light load. |
 | P43 | P37, for those views. | not checked | Not checked as a whole since the fix of [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). Earlier: `FRESH` for the other views in `lag-all`, `partition`, `standby-lag` and `cut`, under a light load: 0.25 s at worst. |
 | P44 | The time until every subscriber is current. | **broken** at `41958d1f` | Open: [three-failures-recover-slowly](../bugs/timed/three-failures-recover-slowly.py). After a wrong clock, the views of P17 stay stale too. |
 | P45 | `status`, the nodes' pids and the last frontiers, within 2 minutes. | **broken** at `890bf751` | Open: [huge-row-unseats-its-primary](../bugs/timed/huge-row-unseats-its-primary.py). Otherwise: `RECOVERS`, `STAYS_UP`; [replacing-a-view-and-creating-its-dependent-kills-the-workers](../bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). Wrong clocks are under P17. |
@@ -131,7 +131,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | P62 | P1, P10 and P13 across the upgrade. | held at `f5b19908` | `upgrade` from 0.1.0, with five kills; [commands](../testing/checker/probes/commands.py) for other formats. Only `KeptFolderTest` restores a backup of 0.1.0. |
 | P63 | P1 to P13 and P38, and `status`. | held at `e3fc7153` | `resize/shards`; [stopped-view-loses-its-rows-when-it-moves](../bugs/promise/stopped-view-loses-its-rows-when-it-moves.py), and [restore-refuses-a-backup-from-before-a-shard-joined](../bugs/promise/restore-refuses-a-backup-from-before-a-shard-joined.py) for a `drain` that is run again. Times were not judged. Gateways joined in each run with `--gateways`, and one drained at `c2f4851c`. |
 | P64 | Every pid changes. P1 to P13 hold. | held at `446a052f` | `rolling-restart` and [commands](../testing/checker/probes/commands.py), at `f5b19908`; [stopped-view-blocks-a-rolling-restart](../bugs/hang/stopped-view-blocks-a-rolling-restart.py), [restart-never-ends-where-nodes-get-the-same-pid](../bugs/hang/restart-never-ends-where-nodes-get-the-same-pid.py). |
-| P65 | Writes resume, and P1 holds. | held at `e3fc7153` | `replace-voter`; [outages](../testing/checker/probes/outages.py) for `go-on` and `replace` in a source. No node that ends by itself was watched. [lost-machines](../testing/checker/probes/lost-machines.py) for the nodes that the cluster replaces by itself. |
+| P65 | Writes resume, and P1 holds. | held at `270fa685` | `replace-voter`; [outages](../testing/checker/probes/outages.py) for `go-on` and `replace` in a source. No node that ends by itself was watched. [lost-machines](../testing/checker/probes/lost-machines.py) for the nodes that the cluster replaces by itself. |
 
 ## PostgreSQL sources
 
@@ -156,7 +156,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
 | P74 | Probes, and the files' modes. | held at `1b7b3986` | `probes/guards`, `logins/*`. Backups' modes were not looked at. |
-| P75 | `42501` or 403 for the rest. | held at `3f2d09a2` | `DefinitionsTest`, `RolesTest`; `probes/guards`; [grant-on-a-name-that-is-gone-opens-the-renamed-table](../bugs/security/grant-on-a-name-that-is-gone-opens-the-renamed-table.py), [old-backup-passes-grants-to-a-namesake](../bugs/security/old-backup-passes-grants-to-a-namesake.py). |
+| P75 | `42501` or 403 for the rest. | held at `270fa685` | `DefinitionsTest`, `RolesTest`; `probes/guards`; [grant-on-a-name-that-is-gone-opens-the-renamed-table](../bugs/security/grant-on-a-name-that-is-gone-opens-the-renamed-table.py), [old-backup-passes-grants-to-a-namesake](../bugs/security/old-backup-passes-grants-to-a-namesake.py). [rights](../testing/checker/probes/rights.py). |
 | P76 | No read that began after the answer succeeds, on a gateway that reaches the controller. | held at `6ce9422d` | `logins/*`, `pause:gateway@grants`; [old-backup-passes-grants-to-a-namesake](../bugs/security/old-backup-passes-grants-to-a-namesake.py). |
 | P77 | Each refusal. | held at `8db6e915` | `probes/network`. |
 | P78 | A search of the logs for what was sent. | held at `1b7b3986` | `probes/guards`, with random bytes on a gateway's ports. |
@@ -196,29 +196,48 @@ Most of these rest on the project's own tests, which the evidence names.
 | P100 | The copy begins once. | held at `3f2d09a2` | `CopySimulationTest`, `PostgresHarmTest`. |
 | P101 | P10 holds, and the lag is reported. | held at `3f2d09a2` | `CopySimulationTest`, `PostgresMigrationsTest`. |
 | P102 | Both refuse the same servers. A pooler is refused. | held at `3f2d09a2` | `LibpqTlsTest`, `LoginTest`. |
-| P103 | No hidden value in any answer or message. | held at `3f2d09a2` | `DefinitionsTest`. |
+| P103 | No hidden value in any answer or message. | held at `270fa685` | [hidden-rows](../testing/checker/probes/hidden-rows.py): 1,500 statements give the same with hidden rows and without. [`EXPLAIN`](../bugs/security/explain-counts-the-rows-that-a-plain-view-hides.py) broke it until `4397c7f6`. How long a statement takes was not compared. |
 | P104 | No answer of the earlier view follows one of the later. | held at `3f2d09a2` | `RenamingSimulationTest`. |
 | P105 | `40001` otherwise. | held at `3f2d09a2` | `ReplacementsSimulationTest`. |
 | P106 | A warning, or no later use of the right. | held at `3f2d09a2` | `StaleCatalogSimulationTest`. |
 | P107 | The same rows from both. | held at `2ee9806f` | [Two replacements that would make a cycle](../bugs/promise/two-replacements-make-a-cycle-through-a-plain-view.py), `StoredQueriesTest`, `BackupTest`. |
-| P108 | The times at which each was granted and let go. | held at `5b16c70b` | [advisory-locks](../testing/checker/probes/advisory-locks.py), at `c2f4851c`. [A gateway that was drained while cut off](../bugs/promise/drained-gateway-keeps-an-advisory-lock.py) broke it. That script was ok on the fix, just before it landed. |
+| P108 | The times at which each was granted and let go. | held at `270fa685` | [advisory-locks](../testing/checker/probes/advisory-locks.py). Earlier: [a gateway that was drained while cut off](../bugs/promise/drained-gateway-keeps-an-advisory-lock.py). |
 | P109 | What each role's `pg_stat_activity` shows. | held at `4ad3b668` | `ActivityTest`. |
 | P110 | No answer of the earlier definition follows its replacement. | held at `4ad3b668` | `RenamingSimulationTest`. |
-| P111 | No error and no new start among their answers. | held at `d112b881` | [swaps](../testing/checker/probes/swaps.py), for a view that the same transaction made. Its name never passes to another view, so P104 does not apply. |
+| P111 | No error and no new start among their answers. | held at `270fa685` | [swaps](../testing/checker/probes/swaps.py), for a view that the same transaction made. Its name never passes to another view, so P104 does not apply. |
 | P112 | The same rows as a scan, and as PostgreSQL. | held at `e3fc7153` | `AccessPathsTest`, `ReadPathsTest`, `ViewFilesTest`, and the probes of access paths and plans. |
-| P113 | Each migration is whole or absent, to readers and in restored backups. | held at `e3fc7153` | [joint-commits](../testing/checker/probes/joint-commits.py). |
-| P114 | Numbers that were returned, while their rows are deleted and leaders fail. | held at `e3fc7153` | [joint-commits](../testing/checker/probes/joint-commits.py). |
+| P113 | Each migration is whole or absent, to readers and in restored backups. | held at `270fa685` | [joint-commits](../testing/checker/probes/joint-commits.py). |
+| P114 | Numbers that were returned, while their rows are deleted and leaders fail. | held at `270fa685` | [joint-commits](../testing/checker/probes/joint-commits.py). |
 
 ## Sinks
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P115 | The table, recomputed at the frontier that the same snapshot has. | held at `e3fc7153` | `EXACT` with `--sinks`; `sinks/lose-commits`; [sink-loads](../testing/checker/probes/sink-loads.py), [sink-tables](../testing/checker/probes/sink-tables.py). That a change is an `UPDATE` was not looked at. |
-| P116 | Each transaction's records, and their sum recomputed. | held at `e3fc7153` | `SENT_ONCE`, `EXACT`, on one broker and three partitions. No first load was big enough to come in pieces. |
-| P117 | No frontier with a repeated key is in the target, and the sink says why. | held at `e3fc7153` | One of the standing sinks; [sink-tables](../testing/checker/probes/sink-tables.py). [A repair](../bugs/wrong/sink-that-repairs-its-table-drops-a-repeated-key.py) broke it until `485ae7b7`. |
+| P115 | The table, recomputed at the frontier that the same snapshot has. | held at `270fa685` | `EXACT` with `--sinks`; `sinks/lose-commits`; [sink-loads](../testing/checker/probes/sink-loads.py), [sink-tables](../testing/checker/probes/sink-tables.py). That a change is an `UPDATE` was not looked at. |
+| P116 | Each transaction's records, and their sum recomputed. | not checked | `SENT_ONCE` failed at `43502e05`, where one transaction committed without its progress. The hour on its fix, `658ba706`, has not ended. |
+| P117 | No frontier with a repeated key is in the target, and the sink says why. | held at `270fa685` | One of the standing sinks; [sink-tables](../testing/checker/probes/sink-tables.py). [A repair](../bugs/wrong/sink-that-repairs-its-table-drops-a-repeated-key.py) broke it until `485ae7b7`. |
 | P118 | `freshet.sinks` while the targets are dead, and the targets afterwards. | held at `e3fc7153` | `SAYS_WHY` and `RECOVERS` in `sinks/restart-targets`. Only tables were tried without the history. |
-| P119 | P115 and P116, while a stale holder reaches the target. | held at `e3fc7153` | `sinks/isolate-holder`, `sinks/pause-holder`. No cluster was restored. |
-| P120 | Refusals, and a search for the password. | not checked | |
+| P119 | P115 and P116, while a stale holder reaches the target. | held at `270fa685` | [sink-restores](../testing/checker/probes/sink-restores.py), for a table. No topic was passed to a restored cluster. At `e3fc7153`: `sinks/isolate-holder`, `sinks/pause-holder`. |
+| P120 | Refusals, and a search for the password. | held at `270fa685` | [sink-restores](../testing/checker/probes/sink-restores.py), for tables. [A namesake of a sink's table](../bugs/lost/sink-empties-a-table-that-took-its-targets-name.py) lost its rows until `2f4046ff`. |
+
+## Sick and lost machines, and upgrades
+
+| | a record must show | verdict | evidence |
+| --- | --- | --- | --- |
+| P121 | Leaders and holders in `status`, while a node is sick. | held at `e3fc7153` | `MOVES_AWAY`, with too few looks to say much about flapping. |
+| P122 | P1, P10 and P13, while machines are lost and return. | held at `270fa685` | [lost-machines](../testing/checker/probes/lost-machines.py). No fellow was behind at the time. |
+| P123 | P1 to P13 and P32, through the next release's `restart`. | held just before `fe59d3c5` | `upgrade/halfway`, `/go-back` and `/kill-at-raise`. Times were not judged. |
+| P124 | Every view against PostgreSQL, and the folders' stamps. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py); `upgrade/go-back`. At `43502e05`: `upgrade/kill-all-at-raise`. |
+| P125 | Every view, sink and subscriber against the view's query. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), on 104 views. Only `UpgradeTest` checks that other views are not computed again. |
+| P126 | The earlier build's commands, and the nodes' pids. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), for commands. [A restore](../bugs/wrong/restore-forgets-the-clusters-version.py) broke it until `d665642e`. |
+
+## Against release 0.3.0
+
+- Of its 96 promises, 95 stand word for word. P75 was reworded for owners, who change the catalog without being superusers.
+- Its own tests of clients and examples ran against `5a1436ff`, and 295 of 298 passed. One needs the changelog's step for `information_schema`,
+  one expects `CREATE INDEX` on a table to be refused, and one did not run for want of its driver.
+- The code still names every option, setting and metric that its manual does.
+- `KeptFolderTest` opens a folder and a backup of each of the formats 2, 3 and 4.
 
 ## The runs
 
@@ -314,3 +333,13 @@ Each is `testing/checker/run --scale 0 --untimed` with these faults, unless it g
 | `e3fc7153` | `--scale 0.02 slow-cpu/worker lose-packets/source-leader slow-disk/controller-leader partition` | Passed. Views were 1.4 s behind at worst while a node was sick. `status` was so slow that three or four looks at each say little about flapping. |
 | `e3fc7153` | `--postgres promotion kill:decoder kill:worker kill-all postgres/savepoints` | Passed, with times |
 | `e3fc7153` | The probes `big-steps`, `many-sources`, `joint-commits`, `lost-machines` and `plans` | Passed |
+| `5a1436ff` | `big-steps` and `old-frontiers` with `GATEWAYS=5`; `sink-restores`, `hidden-rows` | The last failed, as P103 says. The others passed. |
+| `5a1436ff` | `big-steps` with `ROWS=500000`, in which no fault was dealt | No wrong answer, but it failed: the views had not caught up after 60 s, at a load of 80. A second run with thread dumps took 49 s. The store's one loop was reading spilled views row by row. |
+| just before `fe59d3c5` | `--sinks postgres upgrade/halfway empty-disk:store-leader upgrade/go-back upgrade/kill-at-raise`; `big-steps` with `STUTTER=1`; `meanings` | The last failed, as P126 says. The others passed. No client can see whether the standby had left off at any of the six kills. |
+| just before `fe59d3c5` | `--scale 0.02 --gateways 4 upgrade/pause-at-raise` | A time limit ended the run before the raise, since each gateway took about 50 s to restart. The blows at the raise now begin with a stop. |
+| `b7106a67` | `--gateways 5 --sinks postgres,kafka`: five blows to gateways, `partition restore-stores`; `big-steps` and `old-frontiers` with `GATEWAYS=4` | Passed |
+| `43502e05` | `upgrade/kill-all-at-raise` | Passed |
+| `43502e05` | `--scale 0.02 --gateways 3 --sinks postgres,kafka --random 240`, with the seed 342988671 | Failed `SENT_ONCE`. The broker's log had a commit's markers on the rows' partitions, and no progress. `658ba706` waits for that record before it commits. |
+| `51d10ea3` | `plans`, with joins of mixed kinds, `big-steps` with `OTHER_VIEWS=1` on two ranges, `access-paths`, `table-reads`, `big-copies` and `copy-inputs` | Passed |
+| `270fa685` | `sink-loads`, `sink-restores`, `sink-tables`, `hidden-rows`, `rights`, `joint-commits`, `meanings`, `lost-machines`, `advisory-locks`, `swaps` and `many-sources` | Passed |
+| `270fa685` | `--gateways 4 --sinks postgres,kafka 'sinks/*' kill-all` | It ended before its first fault: `CREATE SINK` timed out on a broker that had just started, at a load of about 200. |
