@@ -43,3 +43,10 @@ though it and its folder are synced. No row was lost, and the node's log was not
 - `power-loss-under-load`, which has a journal, now fails if any voter or replica of a source makes that complaint of any file.
 
 A third model seemed to lose hundreds of files. Its six copies were sharing their lists of what had been synced, so it shows nothing.
+
+## A big step into views on disk
+
+`MemoryTest` once passed its minute for a read, at a load of 300 with three other jobs beside the check. The read waits for two million changes to views that have outgrown their store's memory.
+The same steps on `5a1436ff` and `270fa685`, side by side with one shard on the busy machine, took 42 to 49 s and 40 to 48 s, so nothing had become slower.
+The stores took 95 to 108 CPU seconds, which is about 17 µs for a change on each of three members. Thread dumps of a like load show one loop that looks each row up on disk.
+Looking a step's rows up together, off the loop, is the fix, and has not been tried. The test's limit stays.
