@@ -77,3 +77,31 @@ From 256 clients, `bench/serving.py` read 71,000 and 78,000 of 5 million rows a 
 - **20 GiB.** The two workers at work have 2.9 GB each after a collection, and the five copies of the tables 5.9 GB. Stores and gateways have 1.5, and 34 JVMs take 5 beside their heaps. That is 18 before any room for garbage.
 - **10 s after `kill-all`.** It took 22.6 s at `d112b881`. Sources had leaders after 6 s, and stores after 7. Commits began again at 9, and the last group published at 18. From the sixth second on the machine was full. In a profile of both starts at a quarter
   of the size, compiling was 37% of all CPU time, and loading classes and linking lambdas only 7%. So the JDK's cache of linked classes was not tried.
+
+## Later changes
+
+| change | commit | what it did by itself |
+| --- | --- | --- |
+| A loop reads its excuses in `/proc` only when it seems slow, or twice a second. A log adds up its segments' sizes only when one comes or goes. | `498b2bef` | They had taken about 0.1 and 0.03 cores, in a profile at a quarter of the size. Not measured afterwards. `slow-cpu` at a twentieth of the size still moved every leader, with a worst freshness of 1.6 s. |
+| A read's rows are looked up on the reader's loop | `d908d1d9` | A read by key takes the view's one mirror loop 3.6 µs with 5 million rows. It had taken about 11 with 300,000. Both on a busy machine. |
+| Frequent readers may have 12 loops in place of 6 | `72595c39` | Reading an empty view 116,000 times a second kept each of twelve 39% busy. Six were not timed beside them. |
+
+That profile also answers whether rounds could be cheaper. Of the voters' loops and disk threads, a sync and its write are a sixth, sending a tenth, and Raft's own code under a tenth. No part would save 0.2 cores, so none was built.
+
+Sources and replicas peak at about twice what is live: a voter of `shipments` at 1,628 MB, with 743 live. Our reading is that a paced checkpoint outlasts the copying of nearly every page. A checkpoint that kept
+old rows in place of old pages might save 3 GiB. It was not built.
+
+## The runs for 0.4.0
+
+[Their figures](../docs/figures.md#steady-load) are of a calm host: the cores waited under 2 s in each run of `270fa685`. In the measured minutes of `24e90e26` they waited 2, 5 and 2 s, and in those of `42568d73` 2, 12 and 26.
+The last of those failed, and its logs were not kept. Before them, `7765508f` took 10.85, 11.18 and 10.92 cores, and 24.0 to 25.2 GiB.
+
+| medians: cores, peak MB | `270fa685` | `24e90e26` | `42568d73`, the mean of two |
+| --- | --- | --- | --- |
+| gateways | 3.97, 1,866 | 6.23, 5,382 | 5.9, 5,100 |
+| workers | 2.69, 8,597 | 3.68, 10,930 | 5.0, 20,700 |
+| sources | 1.59, 6,959 | 3.19, 11,601 | 3.4, 15,500 |
+| stores | 1.33, 2,467 | 2.13, 5,139 | 2.1, 9,100 |
+| replicas | 0.46, 4,682 | 0.77, 5,219 | 0.7, 9,500 |
+| the controller | 0.24, 472 | 0.26, 454 | 0.3, 435 |
+| the driver, which is not counted | 3.37, 2,642 | 3.78, 2,742 | 3.7, 8,800 |
