@@ -94,6 +94,11 @@ final class Subscriber implements PgConnection.Listener {
     }
 
     @Override
+    public boolean isOneOfThousands() {
+        return true;
+    }
+
+    @Override
     public void ready(@Nullable ServerError error) {
         if (connection == null) {
             return;

@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class PgConnection {
     /** What the server says. A buffer is valid only during the call. */
     public interface Listener {
+        /** Whether it is among a gateway's subscribers, who are too many for one address. */
+        default boolean isOneOfThousands() {
+            return false;
+        }
+
         /** The login or the last request is over, with its first error if it had one. */
         void ready(@Nullable ServerError error);
 
@@ -74,7 +79,13 @@ public final class PgConnection {
         Channel channel = relays == null ? Loops.newChannel() : relays.newChannel(loop, endpoint);
         PgConnection connection = new PgConnection(channel, endpoint, listener);
         if (relays == null) {
-            ServerSockets.connect(channel, loop, endpoint.host(), endpoint.port(), connection.new Inbox());
+            ServerSockets.connect(
+                    channel,
+                    loop,
+                    endpoint.host(),
+                    endpoint.port(),
+                    listener.isOneOfThousands(),
+                    connection.new Inbox());
         } else {
             channel.pipeline().addLast(connection.new Inbox());
             loop.register(channel);

@@ -103,7 +103,7 @@ public final class Relay implements AutoCloseable {
             Channel socket = Loops.newChannel();
             sockets.put(connection, socket);
             ServerSockets.connect(
-                    socket, channel().eventLoop(), gateway.host(), gateway.port(), new Answers(connection));
+                    socket, channel().eventLoop(), gateway.host(), gateway.port(), true, new Answers(connection));
             socket.closeFuture().addListener(_ -> {
                 sockets.remove(connection);
                 send(Kind.CLOSE, connection);

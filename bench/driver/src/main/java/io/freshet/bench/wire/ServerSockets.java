@@ -34,9 +34,14 @@ final class ServerSockets {
 
     private ServerSockets() {}
 
-    /** The handler finds the channel active once a startup message may be sent. A failure to connect closes it. */
+    /**
+     * The handler finds the channel active once a startup message may be sent. A failure to connect closes it.
+     *
+     * @param fromAnyAddress not for PostgreSQL, which by default admits only 127.0.0.1
+     */
     @SuppressWarnings("FutureReturnValueIgnored")
-    static void connect(Channel socket, EventLoop loop, String host, int port, ChannelHandler handler) {
+    static void connect(
+            Channel socket, EventLoop loop, String host, int port, boolean fromAnyAddress, ChannelHandler handler) {
         ChannelFactory<Channel> itsChannel = () -> socket;
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
@@ -49,7 +54,7 @@ final class ServerSockets {
                     .option(EpollChannelOption.TCP_USER_TIMEOUT, 1500 * KEEP_ALIVE_SECONDS);
         }
         socket.pipeline().addLast(new TlsOffer());
-        if (Epoll.isAvailable() && host.equals(LOOPBACK + 1)) {
+        if (fromAnyAddress && Epoll.isAvailable() && host.equals(LOOPBACK + 1)) {
             bootstrap
                     .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
                     .localAddress(LOOPBACK + (1 + ThreadLocalRandom.current().nextInt(CLIENT_ADDRESSES)), 0);
