@@ -90,11 +90,24 @@ Each is one run on a calm host, of the work that became `c24cc197`.
 | the `DELETE` after it | 2 s | 2.59, 1.95 | 1.70; and 3.9 while the host took 3 to 5 cores away |
 | the `UPDATE` after it | 3 s | | 1.90 |
 | the controller's leader is killed | 600 ms | 581 | 516 |
-| a gateway is killed: the other's probes | 600 ms | 1,233 | under 250 |
+| a gateway is killed: the other's probes | 600 ms | 1,233 | under 250, but see below |
 | 200 workers: p99, worst, and cores without the driver | 100, 500 ms | 124, 197, 14.7, on a busy host | 70, 117, 13.1 |
 | the fill | 10 s | 16.7 | **15.5, 15.2, 14.7** |
 
 In both first `COPY`s, `orders` with `shipments` ended last, once 0.5 s after every other group. Why it didn't then speed up was not traced.
+
+Those two kills were a trial of their own. The whole scenarios at `270fa685` had no trace lines and no wrong answers. One run each, on a calm host:
+
+| | target | result |
+| --- | --- | --- |
+| `node-loss`, up to the gateway's turn | 600 ms | 378 |
+| `node-loss`, all of it | 600 ms | **998** |
+| `three-failures`: recovery, rounded up by as much as a second | 3 s | **3.2** |
+| ... the views over `orders` alone | 400 ms | **489** as the partition began, and otherwise 363 |
+| `bench-scale-out --rows 600000` as threads, thousands a second on 2 and 16 cores | 7 times | 57 and 408, or 7.1 times |
+
+So the driver's ports were not the whole cost of a gateway's loss. The short trial looked only at the probes, and the 998 ms were not traced. A subscriber that has moved is timed like any other from its second frontier on, which may account for them.
+The partition takes a gateway that owns some views, and the others wait 250 ms for it.
 
 ## Not built
 

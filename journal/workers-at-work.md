@@ -58,5 +58,5 @@ each wake-up, in cold code. Those two loops no longer watch for stalls four time
 ## Under faults
 
 One run of `node-loss` at `37ac3e8e`. The worker, the replica, and the followers and leaders of a source and a store each kept the worst freshness under 350 ms, and the controller's leader cost 391.
-The killed gateway cost **1,020 ms**, where the target is 600: for two seconds the other gateway's own subscribers waited while it took in 6,000 more. That [turned out to be the driver's](cheaper-big-steps.md#a-killed-gateway).
+The killed gateway cost **1,020 ms**, where the target is 600: for two seconds the other gateway's own subscribers waited while it took in 6,000 more. [The driver had a part in that](cheaper-big-steps.md#a-killed-gateway).
 A rolling restart was cut off after 162 s by the trial's own time limit, and gave no figure.
