@@ -72,7 +72,7 @@ Six collector threads in place of 16 changed nothing: 226 ms of pauses in one wo
 `node-loss` had cost the other gateway's subscribers 1.0 to 1.2 s, and we had blamed its loops. `perf` showed the *driver's* subscriber loops in the kernel for 6 CPU-seconds. All 19,000 clients end up connected from one
 address to one port. In a trial of bare sockets, `connect` took 35 µs up to 14,000 connections and 1.3 to 1.9 ms after that, since Linux tries every even port first. So the loops read their other subscribers a second late.
 
-Local clients now come from eight addresses. Nothing changed in the product, and **every earlier figure for a gateway's loss on one machine includes that delay**. Clients behind one proxy would meet it too.
+Local subscribers now come from eight addresses. At first all clients did, as in the figures below, and that broke `bench --postgres`, whose servers accept only 127.0.0.1. Nothing changed in the product, and **every earlier figure for a gateway's loss on one machine includes that delay**. Clients behind one proxy would meet it too.
 
 ## The fill
 
