@@ -40,6 +40,21 @@ The next gain is in starting fewer clusters. What each change gained by itself w
 - An edit during a run made the launcher compile again under the running JVMs, and one failed with `NoClassDefFoundError`. The check now pins its build.
 - Test JVMs with only the first compiler gained nothing on 2 cores: 188 s of CPU against 191 for `RepairTest`.
 
+## Compiling less
+
+With 4,000 tests the check had grown to 34,300 CPU seconds, and 19 to 21 minutes. A profile gave the optimising compiler a quarter to a third of a simulation's samples.
+Each row is one run on a busy machine, where the same work varies by a fifth or more.
+
+| change | trial | CPU seconds before | after |
+| --- | --- | --- | --- |
+| Only the first compiler in nodes | Four end-to-end classes | 1,073 | 792 |
+| Less inlining, the parallel collector, huge pages and compact headers | `ClusterSimulationTest`, 200 seeds | 570 | 397 |
+| Less inlining | The linters | 947 | 703 |
+| All three | The whole check | 34,330 | 30,019 |
+
+That is still 15.6 minutes of 32 cores, before the build. Classes that put a cluster under load keep the nodes' default compilers, since that is where a miscompilation has shown.
+The losses of power take 3,600 s, and were not profiled. The simulations have no hot method: the largest, summing a simulated disk's files, is 7% of one class.
+
 ## Two cores
 
 The whole check was not run there. On two cores of the busy machine, end-to-end classes took 0.4 to 0.8 of the CPU that they take on 32.
