@@ -63,6 +63,9 @@ Each line is one run on 32 quiet cores, with memory that had been touched before
 | ... or appends of 2 MB, 15 helpers and no marking. Not kept. | 9.8 | 88 | 12, 31 |
 | ... or appends of 2 MB, regions of 16 MB and a first heap of 1 GB. Not kept. | 9.7 | 92 | 13, 26 |
 
+What was kept, with commands of 3 MB instead of 4, took 11.2, 11.4 and 10.9 s at `1c0436c9`, and 94, 98 and 94 CPU seconds. That was a third machine, on which four `COPY` sessions took 3.8 s, and the old code was not run beside it.
+So CPU has been saved, but **no gain in time has been shown**. The smaller commands were not timed by themselves, and may have cost some.
+
 The three changes to parsing were not timed apart. In a profile on a busy machine, LZ4 in Java was over two fifths of it: each use of `Unsafe` goes through a check, whose counter all threads share until the code is optimised.
 
 Wrong guesses:

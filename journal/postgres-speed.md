@@ -83,3 +83,6 @@ One run with that, at `36dcdb0e`, had a freshness of 154, 438 and 768 ms, and ma
 In three sampled seconds of its warm-up they made 33,600 to 39,900, at a p99 of 206 to 331 ms. **The target has not been shown at the full rate.** The servers need about 14 cores, so it takes machines of their own.
 
 Even so, a rest of up to 300 ms between holds leaves little of 400 ms for a view over several sources.
+
+Shortly before `9da420a4`, one run of 20 s had a freshness of 138, 287 and 501 ms, and made all its reads, with a p99 of 56 ms. The servers made 30,000 commits a second on 10 of their 16 cores, while the host took 4 to 5 cores away.
+Nothing was run without Freshet beside it, so it is not known how much of that shortfall is the servers' own.

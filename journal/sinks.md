@@ -82,3 +82,22 @@ The time still grows with the view. Counts that standbys kept up would end that,
 
 A load of a table took 11.0 s in the same run, where `COPY` took 8.4 s into the keyed table and 4.6 s into one with no index. The server's `INSERT` took 3.0 s and the index 1.2.
 The rest goes on the gateway's fetching and sorting of a view that nobody had read, and on staging.
+
+## Three runs
+
+All at `1c0436c9`, on 32 cores that ran nothing else.
+
+| 5 million rows, in seconds | | | |
+| --- | --- | --- | --- |
+| `COPY` with no index, and with the key | 5.3, 10.0 | 4.8, 8.8 | 4.8, 9.3 |
+| A table's load, and a topic's | 12.2, 15.1 | 11.4, 13.6 | 12.5, 15.1 |
+| A table after a kill, and a pause | 1.9, 1.8 | 1.9, 1.9 | 1.9, 1.9 |
+| A topic after a kill, and a pause | 3.1, 3.1 | 3.3, 3.6 | 3.6, 3.7 |
+
+| Lumen for 20 s, p99 in ms | 10 tables | 5 tables, 5 topics | the same, with 3 cores withheld |
+| --- | --- | --- | --- |
+| From a commit that changes rows to the target | 72 | 147 | 169 |
+| From any commit to the stored frontier | 409 | 529 | 489 |
+| Subscribers | 71 | 140 | 239 |
+
+**With topics, the subscribers' p99 was not within a tenth of its usual 71 to 77 ms.** The broker and the benchmark's consumers shared the machine, and had warmed up for only 15 s, but the cause was not looked for. No run without sinks was made beside these.
