@@ -100,4 +100,4 @@ All at `1c0436c9`, on 32 cores that ran nothing else.
 | From any commit to the stored frontier | 409 | 529 | 489 |
 | Subscribers | 71 | 140 | 239 |
 
-**With topics, the subscribers' p99 was not within a tenth of its usual 71 to 77 ms.** The broker and the benchmark's consumers shared the machine, and had warmed up for only 15 s, but the cause was not looked for. No run without sinks was made beside these.
+**With topics, the subscribers' p99 was not within a tenth of its usual 68 ms.** The broker and the benchmark's consumers shared the machine, and had warmed up for only 15 s, but the cause was not looked for. No run without sinks was made beside these.
