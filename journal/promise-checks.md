@@ -88,7 +88,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
 | P40 | The same, during `freshet restart`. | held at `38105ffe` | 1.0 s at worst in three runs of [the benchmark](bugs/rolling-restart-puts-views-behind.md). |
 | P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](runs-under-faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). |
-| P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md). With five gateways at `c2f4851c`, a subscriber was once 6.3 s behind. `f78d0475` fixed a likely cause, and five blows to gateways and a partition then cost 1.8 s at worst, under a light load. |
+| P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md). With five gateways at `c2f4851c`, a subscriber was once 6.3 s behind. `f78d0475` fixed a likely cause, and five blows to gateways and a partition then cost 1.8 s at worst, under a light load. At `270fa685`, in `three-failures` on starved cores, some of Lumen's subscribers stood still through the whole of a 28 s cut, while the checker's own left within 3.5 s. The cause is not known. A cut-off gateway is silent only once, for 1.75 s, which a busy client may miss. |
 | P43 | P37, for those views. | not checked | Not checked as a whole since the fix of [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). Earlier: `FRESH` for the other views in `lag-all`, `partition`, `standby-lag` and `cut`, under a light load: 0.25 s at worst. |
 | P44 | The time until every subscriber is current. | **broken** at `41958d1f` | Open: [three-failures-recover-slowly](../bugs/timed/three-failures-recover-slowly.py). After a wrong clock, the views of P17 stay stale too. |
 | P45 | `status`, the nodes' pids and the last frontiers, within 2 minutes. | **broken** at `890bf751` | Open: [huge-row-unseats-its-primary](../bugs/timed/huge-row-unseats-its-primary.py). Otherwise: `RECOVERS`, `STAYS_UP`; [replacing-a-view-and-creating-its-dependent-kills-the-workers](../bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). Wrong clocks are under P17. |
@@ -138,7 +138,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
 | P66 | Recomputing, from a slot of the checker's own. | **broken** at `6ce9422d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/promise/xml-cast-to-text-loses-its-declaration.py). The checker found no wrong answer, with the hold or without. |
-| P67 | The same, under each fault. | held at `e3fc7153` | `standby-lag`, `cut`, `promotion`, `kill:decoder`; `postgres/crashes`, `postgres/two-standbys`, `postgres/capture-disks`. |
+| P67 | The same, under each fault. | held at `270fa685` | `standby-lag`, `cut`, `promotion`, `kill:decoder`. Earlier: `postgres/crashes`, `postgres/two-standbys`, `postgres/capture-disks`. |
 | P68 | Its views stand still, and `state` is `stopped`. | held at `2d84ce52` | [source-follows-a-database-that-was-renamed-away](../bugs/wrong/source-follows-a-database-that-was-renamed-away.py), [lagging-standby-hides-a-restore](../bugs/promise/lagging-standby-hides-a-restore.py). A cluster that is itself restored afterwards is under P69. |
 | P69 | Each view, against PostgreSQL. | not checked | Not checked as a whole since the fix of [old-backup-passes-a-view-to-a-table-in-public](../bugs/wrong/old-backup-passes-a-view-to-a-table-in-public.py), [frequent-ddl-on-one-table-stalls-every-view](../bugs/hang/frequent-ddl-on-one-table-stalls-every-view.py). |
 | P70 | Upstream commit times, and the server's catalog. | not checked | Not checked as a whole since the fix of [paused-capture-nodes-keep-their-locks-for-a-minute](../bugs/hang/paused-capture-nodes-keep-their-locks-for-a-minute.py), [hold-keeps-a-former-owner-before-postgres-18](../bugs/promise/hold-keeps-a-former-owner-before-postgres-18.py), [hold-has-no-effect-after-its-owner-changes](../bugs/promise/hold-has-no-effect-after-its-owner-changes.py), [drop-source-leaves-a-hold-that-it-used-to-remove](../bugs/promise/drop-source-leaves-a-hold-that-it-used-to-remove.py). |
@@ -214,10 +214,10 @@ Most of these rest on the project's own tests, which the evidence names.
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
 | P115 | The table, recomputed at the frontier that the same snapshot has. | held at `270fa685` | `EXACT` with `--sinks`; `sinks/lose-commits`; [sink-loads](../testing/checker/probes/sink-loads.py), [sink-tables](../testing/checker/probes/sink-tables.py). That a change is an `UPDATE` was not looked at. |
-| P116 | Each transaction's records, and their sum recomputed. | not checked | `SENT_ONCE` failed at `43502e05`, where one transaction committed without its progress. The hour on its fix, `658ba706`, has not ended. |
+| P116 | Each transaction's records, and their sum recomputed. | held at `270fa685` | `SENT_ONCE`, `EXACT`, on one broker and three partitions. At `43502e05` one transaction committed without its progress, which `658ba706` fixed. That race is rare, and has no script. |
 | P117 | No frontier with a repeated key is in the target, and the sink says why. | held at `270fa685` | One of the standing sinks; [sink-tables](../testing/checker/probes/sink-tables.py). [A repair](../bugs/wrong/sink-that-repairs-its-table-drops-a-repeated-key.py) broke it until `485ae7b7`. |
-| P118 | `freshet.sinks` while the targets are dead, and the targets afterwards. | held at `e3fc7153` | `SAYS_WHY` and `RECOVERS` in `sinks/restart-targets`. Only tables were tried without the history. |
-| P119 | P115 and P116, while a stale holder reaches the target. | held at `270fa685` | [sink-restores](../testing/checker/probes/sink-restores.py), for a table. No topic was passed to a restored cluster. At `e3fc7153`: `sinks/isolate-holder`, `sinks/pause-holder`. |
+| P118 | `freshet.sinks` while the targets are dead, and the targets afterwards. | held at `270fa685` | `SAYS_WHY` and `RECOVERS` in `sinks/restart-targets`. Only tables were tried without the history. |
+| P119 | P115 and P116, while a stale holder reaches the target. | held at `270fa685` | `sinks/isolate-holder`, `sinks/pause-holder`; [sink-restores](../testing/checker/probes/sink-restores.py), for a table. No topic was passed to a restored cluster. |
 | P120 | Refusals, and a search for the password. | held at `270fa685` | [sink-restores](../testing/checker/probes/sink-restores.py), for tables. [A namesake of a sink's table](../bugs/lost/sink-empties-a-table-that-took-its-targets-name.py) lost its rows until `2f4046ff`. |
 
 ## Sick and lost machines, and upgrades
@@ -226,7 +226,7 @@ Most of these rest on the project's own tests, which the evidence names.
 | --- | --- | --- | --- |
 | P121 | Leaders and holders in `status`, while a node is sick. | held at `e3fc7153` | `MOVES_AWAY`, with too few looks to say much about flapping. |
 | P122 | P1, P10 and P13, while machines are lost and return. | held at `270fa685` | [lost-machines](../testing/checker/probes/lost-machines.py). No fellow was behind at the time. |
-| P123 | P1 to P13 and P32, through the next release's `restart`. | held just before `fe59d3c5` | `upgrade/halfway`, `/go-back` and `/kill-at-raise`. Times were not judged. |
+| P123 | P1 to P13 and P32, through the next release's `restart`. | held at `270fa685` | `upgrade/halfway`, `/go-back` and `/pause-at-raise`. Times were not judged. |
 | P124 | Every view against PostgreSQL, and the folders' stamps. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py); `upgrade/go-back`. At `43502e05`: `upgrade/kill-all-at-raise`. |
 | P125 | Every view, sink and subscriber against the view's query. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), on 104 views. Only `UpgradeTest` checks that other views are not computed again. |
 | P126 | The earlier build's commands, and the nodes' pids. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), for commands. [A restore](../bugs/wrong/restore-forgets-the-clusters-version.py) broke it until `d665642e`. |
@@ -343,3 +343,6 @@ Each is `testing/checker/run --scale 0 --untimed` with these faults, unless it g
 | `51d10ea3` | `plans`, with joins of mixed kinds, `big-steps` with `OTHER_VIEWS=1` on two ranges, `access-paths`, `table-reads`, `big-copies` and `copy-inputs` | Passed |
 | `270fa685` | `sink-loads`, `sink-restores`, `sink-tables`, `hidden-rows`, `rights`, `joint-commits`, `meanings`, `lost-machines`, `advisory-locks`, `swaps` and `many-sources` | Passed |
 | `270fa685` | `--gateways 4 --sinks postgres,kafka 'sinks/*' kill-all` | It ended before its first fault: `CREATE SINK` timed out on a broker that had just started, at a load of about 200. |
+| `270fa685` | The same again | Passed. A blow to its holder put a sink 2.4 to 4.4 s behind. |
+| `270fa685` | `--sinks postgres upgrade/halfway kill:controller-leader upgrade/go-back upgrade/pause-at-raise` | Passed |
+| `270fa685` | `--postgres`, and `--postgres --hold` | No wrong answer in nine faults each. Both failed `STATUS_ANSWERS`, at a load of about 150: `freshet status` took up to 4.7 s. |
