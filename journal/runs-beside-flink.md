@@ -75,3 +75,29 @@ against those runs, which the command's own ratio counts, q9's is 3.1 and 2.7. W
 | Windows (q5, q7) | `date_bin` and `GROUP BY`, current at every step. q5 adds up slices of 2 s, as Flink does inside. | `HOP` and `TUMBLE`, given once by watermark and then forgotten |
 
 The first third of the events is not timed. [The journal](nexmark.md) says what was changed to get here.
+
+## Again at `270fa685`
+
+Three runs each on 32 virtual EPYC cores, and side by side for lack of time. Freshet's Lumen had 20 cores, while Nexmark ran on three other sets of four. Then Flink's three runs of Lumen shared
+the machine, with 36 GB each. The commands were those of the pair above.
+
+| Lumen | first | second | third |
+| --- | --- | --- | --- |
+| Freshet's workers at 80,000 commits a second, µs for each | 46.5 | 46.0 | 44.5 |
+| their freshness p99, ms | 317 | 621 | 275 |
+| Flink at about 10,000 a second, µs for each | 534 | 543 | 537 |
+| ratio | 11.5 | 11.8 | 12.1 |
+
+No view was wrong. Both sides took 1.6 times what they had on the quieter machine. We put that down to the sharing, but did not show it: against Flink's earlier 333 µs the ratio would be 7.
+
+| Nexmark, thousands of events for each CPU second | Freshet | Flink's better right run | ratio |
+| --- | --- | --- | --- |
+| q3 | 36,067, 44,583, 30,865 | 13,487, 13,487, 10,863 | 2.7, 3.3, 2.8 |
+| q4 | 1,283, 1,233, 1,404 | 354, 321, 290 | 3.6, 3.8, 4.8 |
+| q5 | 880, 944, 991 | 352, 365, 411 | 2.5, 2.6, 2.4 |
+| q7 | 1,066, 1,216, 924 | 319, 342, 317 | 3.3, 3.6, 2.9 |
+| q9 | 610, 588, 634 | cut off, 211, 203 | 2.8, 3.1 |
+| q20 | 1,450, 1,503, 1,454 | cut off, 578, 587 | 2.6, 2.5 |
+
+**Only q4 reached 3 in every run.** A time limit cut off two of Flink's runs without mini-batches. Its other two of q9 were wrong again, and against those the ratio is 2.1 and 2.0.
+Most ratios are lower than before. No earlier commit ran beside these, so we don't know whether the dataflow has become slower on this work.
