@@ -1,5 +1,7 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -11,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param editions those of the {@link InlinedQuery inlined queries} that its plan holds, at any depth
  * @param renamesColumns whether a list gave its results other names than the text does
+ * @param fixesTime true if the text has a literal such as {@code 'today'}, which was read when it was written. Otherwise null, as it is for all
+ *     that were written before version 6.
  */
-public record Wording(List<Mention> mentions, List<Long> editions, boolean renamesColumns) {
+public record Wording(List<Mention> mentions, List<Long> editions, boolean renamesColumns, @Since(6) @Nullable Boolean fixesTime) {
     /** For a query of an earlier release, whose names without a schema are in {@code public}. */
-    public static final Wording NONE = new Wording(List.of(), List.of(), false);
+    public static final Wording NONE = new Wording(List.of(), List.of(), false, null);
 
     /**
      * A name between two offsets of the text.
@@ -36,6 +40,11 @@ public record Wording(List<Mention> mentions, List<Long> editions, boolean renam
         RELATION_WITH_ALIAS,
         @Tag(3)
         CALL
+    }
+
+    /** For a text that has just been bound: whether the same text meant another time when it was written before. */
+    public boolean mayFixTime() {
+        return fixesTime != null || ClusterVersion.spoken() < 6;
     }
 
     public Optional<Mention> at(int start) {

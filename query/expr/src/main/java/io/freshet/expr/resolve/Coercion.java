@@ -35,6 +35,9 @@ final class Coercion {
     /** Makes a cast to {@code regclass} or its like, or gives null if there is no catalog to look in. */
     BiFunction<Expr, SqlType, @Nullable Expr> toObjectName = (_, _) -> null;
 
+    Runnable onClock = () -> {};
+    Runnable onRelativeTime = () -> {};
+
     Coercion(List<SqlType> declared, Conventions conventions) {
         this.conventions = conventions;
         this.ofLiterals = conventions;
@@ -53,6 +56,7 @@ final class Coercion {
         Expr outerNow = now;
         Conventions outer = ofLiterals;
         ofLiterals = conventions.movedTo(zone).writtenFor(enums);
+        now = new Expr.Now();
         if (unixMicros != 0) {
             fixNow(unixMicros);
         }
@@ -179,6 +183,10 @@ final class Coercion {
         }
         Expr relative = type.kind().category() == 'D' ? relativeTime(text.text(), type) : null;
         if (relative != null) {
+            onRelativeTime.run();
+            if (now instanceof Expr.Now) {
+                onClock.run();
+            }
             return relative;
         }
         // An interval's qualifier decides how it is read; any other modifier is applied by a cast.

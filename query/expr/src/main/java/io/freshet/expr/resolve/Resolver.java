@@ -76,6 +76,17 @@ public final class Resolver {
         coercion.toObjectName = cast;
     }
 
+    /** From here on these hear of each use of the clock, and of each literal such as 'today', whether or not that is fixed. */
+    public void reportTimesTo(Runnable onClock, Runnable onRelativeTime) {
+        coercion.onClock = onClock;
+        coercion.onRelativeTime = onRelativeTime;
+    }
+
+    Expr now() {
+        coercion.onClock.run();
+        return new Expr.Now();
+    }
+
     /** The parameter at {@code index} (0 for {@code $1}), with the type that it has so far. */
     public Expr parameter(int index) {
         return coercion.parameter(index);
@@ -376,7 +387,7 @@ public final class Resolver {
         return expressions.stream().map(Expr::type).toList();
     }
 
-    /** Binds a text whose literals are read in the zone, for the enums, and unless that is 0 at the time, of its writing. */
+    /** Binds a text whose literals are read in the zone, for the enums and at the time of its writing. With a time of 0 they follow the clock. */
     public <T> T asWritten(
             @Nullable String zone, long unixMicros, List<TypeDetail.Enumeration> enums, Supplier<T> binder) {
         return coercion.asWritten(zone, unixMicros, enums, binder);

@@ -66,7 +66,7 @@ final class SpecialForms {
                 throw SqlException.unsupported(name + "(), which gives a different result each time,");
             default -> null;
         };
-        return type == null ? null : resolver.cast(new Expr.Now(), type, CastContext.EXPLICIT);
+        return type == null ? null : resolver.cast(resolver.now(), type, CastContext.EXPLICIT);
     }
 
     private @Nullable Expr unary(String name, Expr argument) {

@@ -125,17 +125,9 @@ public sealed interface Statement permits Command, Statement.Unbound {
      * @param header the parameters, result and options, as SQL
      * @param text the body, as a query
      */
-    record CreateFunction(
-            Name name,
-            boolean orReplace,
-            List<Column> parameters,
-            List<Column> results,
-            boolean returnsSet,
-            boolean strict,
-            boolean quoted,
-            String header,
-            String text)
-            implements Unbound {}
+    record CreateFunction(Name name, boolean orReplace, FunctionHeader header, boolean quoted, String text)
+
+implements Unbound {}
 
     record Refresh(Name view) implements Unbound {}
 

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
@@ -20,7 +21,10 @@ final class BoundText {
     /** What they meant when it was stored, if it has been. */
     final @Nullable Wording stored;
 
-    private final Map<Integer, Wording.Mention> known = new HashMap<>();
+    /** Whether it has a literal such as {@code 'today'}, which a definition reads once. */
+ boolean fixesTime;
+
+ private final Map<Integer, Wording.Mention> known = new HashMap<>();
     private final SortedMap<Integer, Wording.Mention> mentions = new TreeMap<>();
     private final Map<Long, Reference> named = new LinkedHashMap<>();
 
@@ -45,7 +49,7 @@ final class BoundText {
     }
 
     Wording wording(Inlining inlining, boolean renamesColumns) {
-        return new Wording(List.copyOf(mentions.values()), List.copyOf(inlining.editions), renamesColumns);
+        return new Wording(List.copyOf(mentions.values()), List.copyOf(inlining.editions), renamesColumns, fixesTime && ClusterVersion.spoken() >= 6 ? true : null);
     }
 
     /** The relations that it names itself, with the columns that its plan needs. */

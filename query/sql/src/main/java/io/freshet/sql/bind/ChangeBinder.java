@@ -44,7 +44,8 @@ final class ChangeBinder {
         this.row = input.rel().columns();
         this.joined = !others.isEmpty();
         if (joined) {
-            FromBinder items = new FromBinder(context, empty);
+            context.ownRows.noteOutermost(others);
+ FromBinder items = new FromBinder(context, empty);
             input = items.product(input, items.bind(others));
         }
         this.from = input.rel();
@@ -85,6 +86,9 @@ final class ChangeBinder {
 
     /** With no assignments, the rows are deleted. */
     private Bound change(Expr where, List<Write.Assignment> assignments, Returned returned) {
+        if (!context.effects.volatileCalls().isEmpty() && !OwnRows.picksByKey(where, scope.names().ranges().getFirst())) {
+            context.ownRows.requireUnseen(table, Lists.map(assignments, Write.Assignment::column));
+        }
         Subqueries subqueries = context.subqueries;
         List<Expr> values = Lists.map(assignments, Write.Assignment::value);
         boolean perRow = joined || subqueries.occurIn(where) || values.stream().anyMatch(subqueries::occurIn);

@@ -15,6 +15,7 @@ import io.freshet.plan.access.Need;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Computed;
+import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Lookups;
 import io.freshet.sql.bound.Prepared;
@@ -65,7 +66,9 @@ final class Context {
     final Map<Expr, Long> tableOids = new HashMap<>();
 
     final WholeRows rows = new WholeRows();
-    final DeadBranches deadBranches = new DeadBranches(this);
+    final Effects effects = new Effects();
+ final OwnRows ownRows = new OwnRows(this);
+ final DeadBranches deadBranches = new DeadBranches(this);
 
     /** The tables that have been looked up by name, by their ids. */
     final Map<Long, TableDef> namedTables = new LinkedHashMap<>();
@@ -133,7 +136,8 @@ final class Context {
         this.resolver = new Resolver(declared, databases.conventions(environment.zone(), ids::defaultOf));
         this.resolver.readLiteralsIn(environment.literalZone());
         this.resolver.findNamesBy((value, type) -> new SystemCalls(this).toObjectName(value, type));
-        this.parameters = Math.max(declared.size(), highestParameter);
+        this.resolver.reportTimesTo(() -> effects.add(Effect.READS_CLOCK), () -> text.fixesTime = true);
+ this.parameters = Math.max(declared.size(), highestParameter);
     }
 
     /**
@@ -175,6 +179,11 @@ final class Context {
         T bound = attempt.get();
         // An attempt that failed has not seen the whole statement.
         return readTwice.size() + databases.count() == known ? bound : attempt.get();
+    }
+
+    /** Whether a query means what it does at that cluster version. */
+    boolean bindsAs(int version) {
+        return clusterVersion >= version;
     }
 
     Catalog catalog() {
@@ -303,6 +312,6 @@ final class Context {
                 lent.stream().filter(id -> !scanned.contains(id)).collect(Collectors.toSet()),
                 usesSearchPath ? environment.searchPath() : null,
                 !inlining.views.isEmpty(),
-                !inlining.versions.isEmpty());
+                !inlining.versions.isEmpty(), effects.kinds());
     }
 }

@@ -165,7 +165,9 @@ final class FunctionCalls {
             throw SqlException.unsupported("WITH ORDINALITY for " + call.name() + "()");
         }
         List<Expr> arguments = arguments(function, given);
-        Selection body = body(function, arguments);
+        Selection body = context.ownRows.precedesWrites(call, arguments)
+                ? context.effects.beforeAnyWrite(() -> body(function, arguments))
+                : body(function, arguments);
         String usual = call.alias() == null ? call.name().name() : call.alias().name();
         List<String> names =
                 Lists.map(function.columns(), column -> column.name().isEmpty() ? usual : column.name());
@@ -293,6 +295,9 @@ final class FunctionCalls {
     }
 
     private Selection body(InlinedDef.Function function, List<Expr> arguments) {
+        if (context.inlining.headerOf(function).isVolatile()) {
+            context.effects.addVolatile(function);
+        }
         BoundText outerText = context.text;
         References outerReferences = context.references;
         function.query().references().forEach(References::checkKnown);
@@ -315,8 +320,12 @@ final class FunctionCalls {
                             function.parameters(),
                             arguments,
                             function.columns()));
+            if (function.quoted() && !context.bindsAs(6)) {
+                return binder.get();
+            }
+            // PostgreSQL parses a quoted body at each call.
             return function.quoted()
-                    ? binder.get()
+                    ? context.resolver.asWritten(context.environment.zone(), 0, KnownEnums.in(meanings), binder)
                     : context.resolver.asWritten(
                             function.query().timeZone(), function.query().writtenAt(), KnownEnums.in(meanings), binder);
         } finally {

@@ -17,8 +17,10 @@ import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
@@ -30,10 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class InlinedBinder {
     private static final int MAX_PARAMETERS = 100;
 
-    /** They act, and a query is bound into other statements without regard to how often it runs. */
-    private static final Set<String> ACTING = Set.of("set_config", "pg_sleep");
+    
 
-    private final Context context;
+private final Context context;
     private final Catalog catalog;
     private final Names names;
     private final DefinitionBinder definitions;
@@ -105,15 +106,16 @@ final class InlinedBinder {
 
     Bound function(Statement.CreateFunction create) {
         QualifiedName name = names.forCreation(create.name());
-        List<ColumnDef> parameters = Lists.map(create.parameters(), this::declared);
-        List<ColumnDef> results = Lists.map(create.results(), this::declared);
+        FunctionHeader header = create.header();
+ List<ColumnDef> parameters = Lists.map(header.parameters(), this::declared);
+        List<ColumnDef> results = Lists.map(header.results(), this::declared);
         checkParameters(parameters);
         InlinedDef.Function replaced = catalog.functions(name).stream()
                 .filter(other -> create.orReplace() && other.signature().equals(ColumnDef.types(parameters)))
                 .findFirst()
                 .orElse(null);
         long id = idOf(replaced == null ? null : catalog.object(replaced.id()).orElseThrow());
-        if (replaced != null && !(replaced.columns().equals(results) && replaced.returnsSet() == create.returnsSet())) {
+        if (replaced != null && !(replaced.columns().equals(results) && replaced.returnsSet() == header.returnsSet())) {
             throw new SqlException(
                     SqlState.INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function");
         }
@@ -129,16 +131,17 @@ final class InlinedBinder {
                 name,
                 create.text(),
                 query -> FunctionCalls.bindBody(context, query, name.name(), parameters, arguments, results));
+        context.text.fixesTime &= !create.quoted();
         InlinedDef function = new InlinedDef.Function(
                 id,
                 name,
                 name.name(),
                 parameters,
                 results,
-                create.returnsSet(),
-                create.strict(),
+                header.returnsSet(),
+                header.strict(),
                 create.quoted(),
-                create.header(),
+                header.text(),
                 stored(create.text(), body.toInput(context, null).rel().toPlan(), false));
         return definitions.define(
                 "CREATE FUNCTION",
@@ -201,16 +204,13 @@ final class InlinedBinder {
     }
 
     private InlinedQuery stored(String sql, Plan plan, boolean renamesColumns) {
-        for (SessionCall call : context.sessionCalls()) {
-            if (call.name().equals(SessionCall.ON_DEMAND)) {
-                throw SqlException.unsupported(
-                        "a function of the session that acts, or takes a column, in a view or function");
-            }
-            if (ACTING.contains(call.name())) {
-                throw SqlException.unsupported(call.name() + "() in a view or function");
-            }
+        // A query is bound into other statements without regard to how often it runs.
+        if (context.effects.kinds().contains(Effect.ACTS)
+                || context.sessionCalls().stream().anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND))) {
+            throw SqlException.unsupported("a function of the session that acts, or takes a column, in a view or function");
         }
-        definitions.requireReadable(plan);
+
+definitions.requireReadable(plan);
         return new InlinedQuery(
                 definitions.newId(),
                 sql,

@@ -6,6 +6,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
+import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.syntax.Parser;
 import java.util.HashMap;
@@ -38,7 +39,8 @@ final class Inlining {
     Long storedFor;
 
     private final Map<String, Parser.Stored> parsed = new HashMap<>();
-    private final Set<Long> open = new HashSet<>();
+    private final Map<String, FunctionHeader> headers = new HashMap<>();
+ private final Set<Long> open = new HashSet<>();
     private int depth;
     private int uses;
 
@@ -70,5 +72,9 @@ final class Inlining {
             depth -= stored.depth();
             open.remove(id);
         }
+    }
+
+    FunctionHeader headerOf(InlinedDef.Function function) {
+        return headers.computeIfAbsent(function.header(), Parser::parseHeader);
     }
 }

@@ -38,11 +38,20 @@ final class InsertBinder {
     Bound bind() {
         if (!(insert.rows().body() instanceof Query.Values values
                 && insert.rows().isBare())) {
+            if (insert.rows().body() instanceof Query.Select select) {
+                context.ownRows.noteOutermost(select.from());
+            }
             Selection query = new QueryBinder(context).bind(insert.rows(), scope);
+            if (!context.ownRows.hasOneRowAtMost(insert.rows())) {
+                context.ownRows.requireUnseen(table, List.of());
+            }
             return finish(
                     query, List.of(wholeRow(query.values())), query.values().size());
         }
         List<List<Expr>> rows = rows(values.rows());
+        if (rows.size() > 1) {
+            context.ownRows.requireUnseen(table, List.of());
+        }
         int width = values.rows().getFirst().size();
         if (rows.stream().flatMap(List::stream).anyMatch(context.subqueries::occurIn)) {
             return finishAsQuery(rows, width);

@@ -39,7 +39,7 @@ final class PlainViews {
             List<SortKey> order,
             List<SessionCall> calls,
             List<Need> needs,
-            Databases databases) {}
+            Databases databases, Effects effects) {}
 
     private final Context context;
 
@@ -65,6 +65,7 @@ final class PlainViews {
         context.callersNeeds.addAll(inlined.needs);
         context.lent.addAll(plan.scannedIds());
         context.databases.include(inlined.databases);
+ context.effects.include(inlined.effects);
         Rel rel = Rel.scan(
                 needsFence(view, plan) ? new Plan.TopK(plan, List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, false) : plan,
                 List.of(),
@@ -148,8 +149,7 @@ final class PlainViews {
                                     rows.order(),
                                     sort -> sort.at(rows.rel().columns().indexOf(sort.value()))),
                             inner.sessionCalls(),
-                            needs,
-                            databases);
+                            needs, databases, inner.effects);
                 });
     }
 }

@@ -17,6 +17,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.bound.Effect;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import java.util.HashSet;
@@ -63,6 +64,7 @@ final class Relations {
             Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
             if (system.isPresent()) {
                 context.requireSession(name.toString());
+ context.effects.add(Effect.READS_CATALOG);
 
                 context.text.mention(name, use, full, null);
                 Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));

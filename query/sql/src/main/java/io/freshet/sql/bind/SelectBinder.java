@@ -94,6 +94,9 @@ final class SelectBinder {
                 level.sets.take(context.subqueries.needs(Lists.concat(results, listedSets), Rel.UNIT), context);
         List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
 
+        if (level.sets.columns().isEmpty()) {
+            context.ownRows.noteSelect(select, scope.names(), where, grouping != null);
+        }
         Input filtered = new Input(rel, scope.names(), arrival);
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.

@@ -11,6 +11,7 @@ import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
@@ -34,7 +35,8 @@ final class SystemCalls {
     /** A call on demand takes its own number first, so that two which look the same are both made. */
     Expr session(String schema, Name name, SystemObjects.SessionFunction function, List<Expr> given) {
         List<Expr> arguments = converted(name, given, function.parameters());
-        if (!function.acts() && !readsColumns(arguments)) {
+        context.effects.add(effectOf(name.name(), function));
+ if (!function.acts() && !readsColumns(arguments)) {
             return context.sessionCall(new SessionCall(schema, name.name(), arguments, function.result()));
         }
         context.requireSession(name + "()");
@@ -43,6 +45,14 @@ final class SystemCalls {
                 name.name(),
                 Lists.concat(List.of(Exprs.int4(context.sessionCalls().size())), arguments),
                 function.result());
+    }
+
+    private static Effect effectOf(String name, SystemObjects.SessionFunction function) {
+        return switch (name) {
+            case "set_config", "pg_sleep" -> Effect.ACTS;
+            case "statement_timestamp" -> Effect.READS_CLOCK;
+            default -> function.acts() ? Effect.ACTS : Effect.READS_SESSION;
+        };
     }
 
     /** The arguments of a function that is called once, before the query runs. */
@@ -77,7 +87,8 @@ final class SystemCalls {
                 .max(Comparator.comparingInt(function -> fit(function, given)))
                 .map(function -> {
                     context.requireSession(name + "()");
-                    List<Expr> arguments = IntStream.range(0, given.size())
+ context.effects.add(Effect.READS_CATALOG);
+ List<Expr> arguments = IntStream.range(0, given.size())
                             .mapToObj(i ->
                                     argument(given.get(i), function.parameters().get(i)))
                             .toList();

@@ -15,6 +15,7 @@ import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
@@ -52,6 +53,7 @@ final class TableFunctions {
                 .tableFunction(schema, name.name(), call.arguments().size());
         if (function.isPresent()) {
             context.requireSession(name + "()");
+ context.effects.add(Effect.READS_CATALOG);
             List<Expr> arguments = new SystemCalls(context)
                     .constants(
                             name,

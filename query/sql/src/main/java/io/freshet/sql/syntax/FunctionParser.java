@@ -2,16 +2,20 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.ast.TypeName;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE FUNCTION, from its name. */
 final class FunctionParser {
     private final Tokens in;
     private final QueryParser queries;
+    private @Nullable String body;
+    private boolean quoted;
 
     FunctionParser(Tokens in, QueryParser queries) {
         this.in = in;
@@ -20,6 +24,17 @@ final class FunctionParser {
 
     Statement create(boolean orReplace) {
         Name name = in.qualifiedName();
+        FunctionHeader header = header();
+        if (body == null) {
+            throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, "no function body specified");
+        }
+        // They are the function's, and not the statement's.
+        in.takeParameterCount();
+        return new Statement.CreateFunction(name, orReplace, header, quoted, body);
+    }
+
+    /** It also takes the body, which may stand among the options. */
+    FunctionHeader header() {
         Token first = in.peek();
         List<Statement.Column> parameters = parameters();
         in.expect("returns");
@@ -27,10 +42,9 @@ final class FunctionParser {
         boolean returnsSet = isTable || in.accept("setof");
         in.refuse("trigger");
         List<Statement.Column> results = isTable ? in.parenthesizedList(() -> typed(in.name())) : List.of(typed(""));
-        StringBuilder header = new StringBuilder(in.textSince(first)).append(" LANGUAGE sql");
+        StringBuilder text = new StringBuilder(in.textSince(first)).append(" LANGUAGE sql");
         boolean strict = false;
-        boolean quoted = false;
-        String body = null;
+        boolean isVolatile = true;
         while (in.sees(Token.Kind.WORD)) {
             Token option = in.peek();
             if (in.accept("language")) {
@@ -42,38 +56,34 @@ final class FunctionParser {
                 quoted = in.sees("as");
                 body = body();
             } else {
-                strict |= option();
-                header.append(' ').append(in.textSince(option));
+                if (in.acceptAny("immutable", "stable", "volatile")) {
+                    isVolatile = option.is("volatile");
+                } else if (in.accept("strict") || in.accept("returns", "null", "on", "null", "input")) {
+                    strict = true;
+                } else {
+                    skipOption();
+                }
+                text.append(' ').append(in.textSince(option));
             }
         }
-        if (body == null) {
-            throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, "no function body specified");
-        }
-        // They are the function's, and not the statement's.
-        in.takeParameterCount();
-        return new Statement.CreateFunction(
-                name, orReplace, parameters, results, returnsSet, strict, quoted, header.toString(), body);
+        return new FunctionHeader(parameters, results, returnsSet, strict, isVolatile, text.toString());
     }
 
-    /** Whether it is STRICT. The others make no difference to a function that is always inlined. */
-    private boolean option() {
+    /** These are the defaults, or only guide PostgreSQL's planner. */
+    private void skipOption() {
         in.accept("external");
         in.refuse("security", "definer");
-        if (in.accept("strict") || in.accept("returns", "null", "on", "null", "input")) {
-            return true;
-        }
         if (in.acceptAny("parallel", "cost", "rows")) {
             in.next();
-        } else if (!in.acceptAny("immutable", "stable", "volatile", "leakproof")
+        } else if (!in.accept("leakproof")
                 && !in.accept("not", "leakproof")
                 && !in.accept("security", "invoker")
                 && !in.accept("called", "on", "null", "input")) {
             throw SqlException.unsupported("the function option " + in.label().toUpperCase(Locale.ROOT));
         }
-        return false;
     }
 
-    private String body() {
+private String body() {
         if (in.accept("as")) {
             return in.expect(Token.Kind.STRING);
         }

@@ -3,6 +3,7 @@ package io.freshet.sql.syntax;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
@@ -67,6 +68,12 @@ public final class Parser {
             throw SqlException.unsupported("a function whose body is anything but one query");
         }
         return new Stored(query, parser.in.deepest());
+    }
+
+    /** That of a stored function. */
+    public static FunctionHeader parseHeader(String text) {
+        Parser parser = new Parser(text);
+        return new FunctionParser(parser.in, parser.queries).header();
     }
 
     public static TypeName parseType(String text) {

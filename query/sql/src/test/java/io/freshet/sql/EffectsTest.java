@@ -1,0 +1,79 @@
+package io.freshet.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.plan.Catalog;
+import io.freshet.sql.bound.Effect;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What binding notes of a statement's calls, and the writes that are refused for it. */
+class EffectsTest {
+    private final TestCatalog catalog = new TestCatalog("s").define("""
+            CREATE TABLE s.t (id int PRIMARY KEY, no int, note text); CREATE TABLE s.u (id int PRIMARY KEY, no int);
+            CREATE FUNCTION next_no() RETURNS int LANGUAGE sql AS 'SELECT coalesce(max(no), 0) + 1 FROM s.t';
+            CREATE FUNCTION last_no() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(no) FROM s.t';
+            CREATE FUNCTION over_stable() RETURNS int LANGUAGE sql VOLATILE RETURN last_no();
+            CREATE FUNCTION over_volatile() RETURNS int LANGUAGE sql STABLE RETURN next_no();
+            CREATE VIEW highest AS SELECT max(no) AS no FROM s.t;
+            CREATE FUNCTION over_view() RETURNS int LANGUAGE sql RETURN (TABLE highest);
+            CREATE VIEW numbered AS SELECT id, next_no() FROM s.u;
+            CREATE FUNCTION missing(n int) RETURNS SETOF int LANGUAGE sql AS 'SELECT id + n FROM s.u EXCEPT SELECT id FROM s.t';
+            CREATE FUNCTION day() RETURNS date LANGUAGE sql AS $$ SELECT 'today'::date $$;
+            CREATE FUNCTION first_day() RETURNS date LANGUAGE sql RETURN 'today'::date;
+            CREATE VIEW clock AS SELECT age(timestamp '2020-01-01')""");
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "INSERT INTO s.t VALUES (1, next_no()), (2, next_no())",
+        "INSERT INTO s.t VALUES (1, 5), (2, over_stable())",
+        "INSERT INTO s.t SELECT id, over_volatile() FROM s.u",
+        "INSERT INTO s.t SELECT id, over_view() FROM s.u",
+        "INSERT INTO s.t TABLE numbered",
+        "INSERT INTO s.t SELECT generate_series(1, 2), next_no()",
+        "INSERT INTO s.t SELECT m FROM s.u, missing(id) m",
+        "INSERT INTO s.t SELECT 1 UNION ALL SELECT * FROM missing(1)",
+        "UPDATE s.t SET no = next_no()",
+        "UPDATE s.t SET no = next_no() WHERE id = no",
+        "DELETE FROM s.t WHERE no = next_no() - 1"
+    })
+    void aWriteIsRefusedIfAVolatileFunctionWouldSeeItsEarlierRows(String write) {
+        assertThat(catalog.outcome(write)).isEqualTo("0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "INSERT INTO s.t VALUES (1, next_no())",
+        "INSERT INTO s.t SELECT 1, next_no() WHERE NOT EXISTS (SELECT FROM s.t WHERE id = 1)",
+        "INSERT INTO s.t SELECT id, next_no() FROM s.u WHERE id = $1",
+        "INSERT INTO s.t SELECT max(id), next_no() FROM s.u",
+        "INSERT INTO s.t SELECT id, next_no() FROM s.u ORDER BY id LIMIT 1",
+        "INSERT INTO s.t VALUES (1, last_no()), (2, last_no())",
+        "INSERT INTO s.t SELECT * FROM missing(1)",
+        "INSERT INTO s.u VALUES (1, next_no()), (2, next_no())",
+        "UPDATE s.t SET no = next_no() WHERE id = 1",
+        "UPDATE s.t SET note = next_no()",
+        "DELETE FROM s.t USING missing(1) m WHERE no = m"
+    })
+    void anyOtherIsAccepted(String write) {
+        assertThat(catalog.outcome(write)).isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT now() WHERE false", "SELECT day()", "SELECT 1 FROM clock", "SELECT 'today'::date"})
+    void theClockIsNotedWhereverItIsRead(String query) {
+        assertThat(catalog.bind(query).lookups().effects()).containsExactly(Effect.READS_CLOCK);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        SELECT id FROM s.t WHERE date '2020-01-01' + id > 'Today' | true
+        SELECT 'today'::text, now()                               | false
+        SELECT day(), first_day()                                 | false
+        """)
+    void aDefinitionKnowsWhetherItsOwnTextFixesATime(String query, boolean fixes) {
+        Catalog made = catalog.define("CREATE MATERIALIZED VIEW v AS " + query).catalog();
+        assertThat(made.view("v").orElseThrow().words().mayFixTime()).isEqualTo(fixes);
+    }
+}
