@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param fixesTime true if the text has a literal such as {@code 'today'}, which was read when it was written. Otherwise null, as it is for all
  *     that were written before version 6.
  */
-public record Wording(List<Mention> mentions, List<Long> editions, boolean renamesColumns, @Since(6) @Nullable Boolean fixesTime) {
+public record Wording(
+        List<Mention> mentions,
+        List<Long> editions,
+        boolean renamesColumns,
+        @Since(6) @Nullable Boolean fixesTime) {
     /** For a query of an earlier release, whose names without a schema are in {@code public}. */
     public static final Wording NONE = new Wording(List.of(), List.of(), false, null);
 

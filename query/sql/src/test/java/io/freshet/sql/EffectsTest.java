@@ -25,37 +25,39 @@ class EffectsTest {
             CREATE VIEW clock AS SELECT age(timestamp '2020-01-01')""");
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "INSERT INTO s.t VALUES (1, next_no()), (2, next_no())",
-        "INSERT INTO s.t VALUES (1, 5), (2, over_stable())",
-        "INSERT INTO s.t SELECT id, over_volatile() FROM s.u",
-        "INSERT INTO s.t SELECT id, over_view() FROM s.u",
-        "INSERT INTO s.t TABLE numbered",
-        "INSERT INTO s.t SELECT generate_series(1, 2), next_no()",
-        "INSERT INTO s.t SELECT m FROM s.u, missing(id) m",
-        "INSERT INTO s.t SELECT 1 UNION ALL SELECT * FROM missing(1)",
-        "UPDATE s.t SET no = next_no()",
-        "UPDATE s.t SET no = next_no() WHERE id = no",
-        "DELETE FROM s.t WHERE no = next_no() - 1"
-    })
+    @ValueSource(
+            strings = {
+                "INSERT INTO s.t VALUES (1, next_no()), (2, next_no())",
+                "INSERT INTO s.t VALUES (1, 5), (2, over_stable())",
+                "INSERT INTO s.t SELECT id, over_volatile() FROM s.u",
+                "INSERT INTO s.t SELECT id, over_view() FROM s.u",
+                "INSERT INTO s.t TABLE numbered",
+                "INSERT INTO s.t SELECT generate_series(1, 2), next_no()",
+                "INSERT INTO s.t SELECT m FROM s.u, missing(id) m",
+                "INSERT INTO s.t SELECT 1 UNION ALL SELECT * FROM missing(1)",
+                "UPDATE s.t SET no = next_no()",
+                "UPDATE s.t SET no = next_no() WHERE id = no",
+                "DELETE FROM s.t WHERE no = next_no() - 1"
+            })
     void aWriteIsRefusedIfAVolatileFunctionWouldSeeItsEarlierRows(String write) {
         assertThat(catalog.outcome(write)).isEqualTo("0A000");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "INSERT INTO s.t VALUES (1, next_no())",
-        "INSERT INTO s.t SELECT 1, next_no() WHERE NOT EXISTS (SELECT FROM s.t WHERE id = 1)",
-        "INSERT INTO s.t SELECT id, next_no() FROM s.u WHERE id = $1",
-        "INSERT INTO s.t SELECT max(id), next_no() FROM s.u",
-        "INSERT INTO s.t SELECT id, next_no() FROM s.u ORDER BY id LIMIT 1",
-        "INSERT INTO s.t VALUES (1, last_no()), (2, last_no())",
-        "INSERT INTO s.t SELECT * FROM missing(1)",
-        "INSERT INTO s.u VALUES (1, next_no()), (2, next_no())",
-        "UPDATE s.t SET no = next_no() WHERE id = 1",
-        "UPDATE s.t SET note = next_no()",
-        "DELETE FROM s.t USING missing(1) m WHERE no = m"
-    })
+    @ValueSource(
+            strings = {
+                "INSERT INTO s.t VALUES (1, next_no())",
+                "INSERT INTO s.t SELECT 1, next_no() WHERE NOT EXISTS (SELECT FROM s.t WHERE id = 1)",
+                "INSERT INTO s.t SELECT id, next_no() FROM s.u WHERE id = $1",
+                "INSERT INTO s.t SELECT max(id), next_no() FROM s.u",
+                "INSERT INTO s.t SELECT id, next_no() FROM s.u ORDER BY id LIMIT 1",
+                "INSERT INTO s.t VALUES (1, last_no()), (2, last_no())",
+                "INSERT INTO s.t SELECT * FROM missing(1)",
+                "INSERT INTO s.u VALUES (1, next_no()), (2, next_no())",
+                "UPDATE s.t SET no = next_no() WHERE id = 1",
+                "UPDATE s.t SET note = next_no()",
+                "DELETE FROM s.t USING missing(1) m WHERE no = m"
+            })
     void anyOtherIsAccepted(String write) {
         assertThat(catalog.outcome(write)).isEqualTo("ok");
     }

@@ -120,14 +120,11 @@ public sealed interface Statement permits Command, Statement.Unbound {
     /**
      * CREATE FUNCTION.
      *
-     * @param results one without a name, or the columns of RETURNS TABLE
      * @param quoted whether the body was a string
-     * @param header the parameters, result and options, as SQL
      * @param text the body, as a query
      */
     record CreateFunction(Name name, boolean orReplace, FunctionHeader header, boolean quoted, String text)
-
-implements Unbound {}
+            implements Unbound {}
 
     record Refresh(Name view) implements Unbound {}
 

@@ -22,9 +22,9 @@ final class BoundText {
     final @Nullable Wording stored;
 
     /** Whether it has a literal such as {@code 'today'}, which a definition reads once. */
- boolean fixesTime;
+    boolean fixesTime;
 
- private final Map<Integer, Wording.Mention> known = new HashMap<>();
+    private final Map<Integer, Wording.Mention> known = new HashMap<>();
     private final SortedMap<Integer, Wording.Mention> mentions = new TreeMap<>();
     private final Map<Long, Reference> named = new LinkedHashMap<>();
 
@@ -49,7 +49,11 @@ final class BoundText {
     }
 
     Wording wording(Inlining inlining, boolean renamesColumns) {
-        return new Wording(List.copyOf(mentions.values()), List.copyOf(inlining.editions), renamesColumns, fixesTime && ClusterVersion.spoken() >= 6 ? true : null);
+        return new Wording(
+                List.copyOf(mentions.values()),
+                List.copyOf(inlining.editions),
+                renamesColumns,
+                (fixesTime && ClusterVersion.spoken() >= 6) ? true : null);
     }
 
     /** The relations that it names itself, with the columns that its plan needs. */

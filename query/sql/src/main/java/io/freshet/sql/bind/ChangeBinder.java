@@ -45,7 +45,7 @@ final class ChangeBinder {
         this.joined = !others.isEmpty();
         if (joined) {
             context.ownRows.noteOutermost(others);
- FromBinder items = new FromBinder(context, empty);
+            FromBinder items = new FromBinder(context, empty);
             input = items.product(input, items.bind(others));
         }
         this.from = input.rel();
@@ -86,7 +86,8 @@ final class ChangeBinder {
 
     /** With no assignments, the rows are deleted. */
     private Bound change(Expr where, List<Write.Assignment> assignments, Returned returned) {
-        if (!context.effects.volatileCalls().isEmpty() && !OwnRows.picksByKey(where, scope.names().ranges().getFirst())) {
+        if (!context.effects.volatileCalls().isEmpty()
+                && !OwnRows.picksByKey(where, scope.names().ranges().getFirst())) {
             context.ownRows.requireUnseen(table, Lists.map(assignments, Write.Assignment::column));
         }
         Subqueries subqueries = context.subqueries;

@@ -67,8 +67,8 @@ final class Context {
 
     final WholeRows rows = new WholeRows();
     final Effects effects = new Effects();
- final OwnRows ownRows = new OwnRows(this);
- final DeadBranches deadBranches = new DeadBranches(this);
+    final OwnRows ownRows = new OwnRows(this);
+    final DeadBranches deadBranches = new DeadBranches(this);
 
     /** The tables that have been looked up by name, by their ids. */
     final Map<Long, TableDef> namedTables = new LinkedHashMap<>();
@@ -137,7 +137,7 @@ final class Context {
         this.resolver.readLiteralsIn(environment.literalZone());
         this.resolver.findNamesBy((value, type) -> new SystemCalls(this).toObjectName(value, type));
         this.resolver.reportTimesTo(() -> effects.add(Effect.READS_CLOCK), () -> text.fixesTime = true);
- this.parameters = Math.max(declared.size(), highestParameter);
+        this.parameters = Math.max(declared.size(), highestParameter);
     }
 
     /**
@@ -312,6 +312,7 @@ final class Context {
                 lent.stream().filter(id -> !scanned.contains(id)).collect(Collectors.toSet()),
                 usesSearchPath ? environment.searchPath() : null,
                 !inlining.views.isEmpty(),
-                !inlining.versions.isEmpty(), effects.kinds());
+                !inlining.versions.isEmpty(),
+                effects.kinds());
     }
 }

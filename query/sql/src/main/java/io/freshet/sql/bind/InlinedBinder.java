@@ -32,9 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class InlinedBinder {
     private static final int MAX_PARAMETERS = 100;
 
-    
-
-private final Context context;
+    private final Context context;
     private final Catalog catalog;
     private final Names names;
     private final DefinitionBinder definitions;
@@ -107,7 +105,7 @@ private final Context context;
     Bound function(Statement.CreateFunction create) {
         QualifiedName name = names.forCreation(create.name());
         FunctionHeader header = create.header();
- List<ColumnDef> parameters = Lists.map(header.parameters(), this::declared);
+        List<ColumnDef> parameters = Lists.map(header.parameters(), this::declared);
         List<ColumnDef> results = Lists.map(header.results(), this::declared);
         checkParameters(parameters);
         InlinedDef.Function replaced = catalog.functions(name).stream()
@@ -207,10 +205,11 @@ private final Context context;
         // A query is bound into other statements without regard to how often it runs.
         if (context.effects.kinds().contains(Effect.ACTS)
                 || context.sessionCalls().stream().anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND))) {
-            throw SqlException.unsupported("a function of the session that acts, or takes a column, in a view or function");
+            throw SqlException.unsupported(
+                    "a function of the session that acts, or takes a column, in a view or function");
         }
 
-definitions.requireReadable(plan);
+        definitions.requireReadable(plan);
         return new InlinedQuery(
                 definitions.newId(),
                 sql,

@@ -40,7 +40,7 @@ final class Inlining {
 
     private final Map<String, Parser.Stored> parsed = new HashMap<>();
     private final Map<String, FunctionHeader> headers = new HashMap<>();
- private final Set<Long> open = new HashSet<>();
+    private final Set<Long> open = new HashSet<>();
     private int depth;
     private int uses;
 

@@ -63,14 +63,16 @@ final class OwnRows {
     }
 
     boolean hasOneRowAtMost(Query query) {
-        return singleRows.contains(query.body()) || (new Expression.Numeral("1").equals(query.limit()) && !query.withTies());
+        return singleRows.contains(query.body())
+                || (new Expression.Numeral("1").equals(query.limit()) && !query.withTies());
     }
 
     /** Whether a condition holds a whole key of the table to constants. */
     static boolean picksByKey(Expr where, Namespace.Range table) {
         Set<Expr> fixed = new HashSet<>();
         for (Expr test : Exprs.conjuncts(where)) {
-            if (test instanceof Expr.Compare(Comparison operator, Expr left, Expr right) && operator == Comparison.EQUAL) {
+            if (test instanceof Expr.Compare(Comparison operator, Expr left, Expr right)
+                    && operator == Comparison.EQUAL) {
                 if (Exprs.columns(right).isEmpty()) {
                     fixed.add(left);
                 } else if (Exprs.columns(left).isEmpty()) {

@@ -39,7 +39,8 @@ final class PlainViews {
             List<SortKey> order,
             List<SessionCall> calls,
             List<Need> needs,
-            Databases databases, Effects effects) {}
+            Databases databases,
+            Effects effects) {}
 
     private final Context context;
 
@@ -65,7 +66,7 @@ final class PlainViews {
         context.callersNeeds.addAll(inlined.needs);
         context.lent.addAll(plan.scannedIds());
         context.databases.include(inlined.databases);
- context.effects.include(inlined.effects);
+        context.effects.include(inlined.effects);
         Rel rel = Rel.scan(
                 needsFence(view, plan) ? new Plan.TopK(plan, List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, false) : plan,
                 List.of(),
@@ -149,7 +150,9 @@ final class PlainViews {
                                     rows.order(),
                                     sort -> sort.at(rows.rel().columns().indexOf(sort.value()))),
                             inner.sessionCalls(),
-                            needs, databases, inner.effects);
+                            needs,
+                            databases,
+                            inner.effects);
                 });
     }
 }

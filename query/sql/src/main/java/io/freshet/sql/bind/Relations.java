@@ -64,7 +64,7 @@ final class Relations {
             Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
             if (system.isPresent()) {
                 context.requireSession(name.toString());
- context.effects.add(Effect.READS_CATALOG);
+                context.effects.add(Effect.READS_CATALOG);
 
                 context.text.mention(name, use, full, null);
                 Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));

@@ -36,7 +36,7 @@ final class SystemCalls {
     Expr session(String schema, Name name, SystemObjects.SessionFunction function, List<Expr> given) {
         List<Expr> arguments = converted(name, given, function.parameters());
         context.effects.add(effectOf(name.name(), function));
- if (!function.acts() && !readsColumns(arguments)) {
+        if (!function.acts() && !readsColumns(arguments)) {
             return context.sessionCall(new SessionCall(schema, name.name(), arguments, function.result()));
         }
         context.requireSession(name + "()");
@@ -87,8 +87,8 @@ final class SystemCalls {
                 .max(Comparator.comparingInt(function -> fit(function, given)))
                 .map(function -> {
                     context.requireSession(name + "()");
- context.effects.add(Effect.READS_CATALOG);
- List<Expr> arguments = IntStream.range(0, given.size())
+                    context.effects.add(Effect.READS_CATALOG);
+                    List<Expr> arguments = IntStream.range(0, given.size())
                             .mapToObj(i ->
                                     argument(given.get(i), function.parameters().get(i)))
                             .toList();

@@ -53,7 +53,7 @@ final class TableFunctions {
                 .tableFunction(schema, name.name(), call.arguments().size());
         if (function.isPresent()) {
             context.requireSession(name + "()");
- context.effects.add(Effect.READS_CATALOG);
+            context.effects.add(Effect.READS_CATALOG);
             List<Expr> arguments = new SystemCalls(context)
                     .constants(
                             name,

@@ -25,7 +25,8 @@ public record Lookups(
         Set<Long> lent,
         @Nullable List<String> searchPath,
         boolean hidesRows,
-        boolean inlines, Set<Effect> effects) {
+        boolean inlines,
+        Set<Effect> effects) {
     /** The privileges that a plan of the statement needs of whoever runs it. */
     public Stream<Need> needsOf(Plan plan) {
         return plan.scannedIds().stream().filter(id -> !lent.contains(id)).map(id -> new Need(Privilege.SELECT, id));

@@ -83,7 +83,7 @@ final class FunctionParser {
         }
     }
 
-private String body() {
+    private String body() {
         if (in.accept("as")) {
             return in.expect(Token.Kind.STRING);
         }
