@@ -13,11 +13,7 @@ import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CRL;
-import java.security.cert.CertStore;
 import java.security.cert.CertificateFactory;
-import java.security.cert.CollectionCertStoreParameters;
-import java.security.cert.PKIXBuilderParameters;
-import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
@@ -25,15 +21,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
@@ -44,12 +37,13 @@ import org.bouncycastle.openssl.bc.BcPEMDecryptorProvider;
 import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
 import org.bouncycastle.pkcs.PKCSException;
 import org.bouncycastle.pkcs.jcajce.JcePKCSPBEInputDecryptorProviderBuilder;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.ssl.NonValidatingFactory;
 import org.postgresql.ssl.WrappedFactory;
 
 /**
  * TLS by libpq's rules. The driver's own factory checks a certificate only under {@code verify-ca} and {@code verify-full},
- * knows no revocation list, and reads only RSA keys. The driver still checks the host's name.
+ * knows no revocation list, and reads only RSA keys.
  */
 public final class LibpqTls extends WrappedFactory {
     /** The {@code sslrootcert} that stands for the machine's own authorities. */
@@ -68,7 +62,7 @@ public final class LibpqTls extends WrappedFactory {
     public Socket createSocket(Socket plain, String host, int port, boolean autoClose) throws IOException {
         try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(identity(), trust(), null);
+            context.init(identity(), new TrustManager[] {trust()}, null);
             SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(plain, host, port, autoClose);
             String least = get(UrlParameter.SSL_MIN_PROTOCOL_VERSION).orElse("TLSv1.2");
             Optional<String> most = get(UrlParameter.SSL_MAX_PROTOCOL_VERSION);
@@ -85,32 +79,21 @@ public final class LibpqTls extends WrappedFactory {
      * Where libpq would go on unchecked, for want of the file or without TLS, an authority that the URL names is still insisted
      * on: the file may be missing on just one of the cluster's machines.
      */
-    private TrustManager[] trust() throws IOException, GeneralSecurityException {
-        TrustManagerFactory managers = TrustManagerFactory.getInstance("PKIX");
+    private TrustManager trust() throws IOException, GeneralSecurityException {
         Optional<String> named = get(UrlParameter.SSLROOTCERT);
         if (named.equals(Optional.of(SYSTEM))) {
-            managers.init((KeyStore) null);
-            return managers.getTrustManagers();
+            return Authorities.ofJdk();
         }
         String mode = get(UrlParameter.SSLMODE).orElse("prefer");
         Path roots = file(UrlParameter.SSLROOTCERT, "root.crt");
         boolean mayBePlain = mode.equalsIgnoreCase("prefer") || mode.equalsIgnoreCase("allow");
-        if (named.isEmpty() && (mayBePlain || (mode.equalsIgnoreCase("require") && !Files.exists(roots)))) {
-            return new TrustManager[] {new NonValidatingFactory.NonValidatingTM()};
-        }
-        PKIXBuilderParameters rules = new PKIXBuilderParameters(
-                Arrays.stream(certificates(roots))
-                        .map(root -> new TrustAnchor(root, null))
-                        .collect(Collectors.toSet()),
-                null);
-        List<CRL> revocations = revocations();
-        rules.setRevocationEnabled(!revocations.isEmpty());
-        rules.addCertStore(CertStore.getInstance("Collection", new CollectionCertStoreParameters(revocations)));
-        managers.init(new CertPathTrustManagerParameters(rules));
-        return managers.getTrustManagers();
+        return named.isEmpty() && (mayBePlain || (mode.equalsIgnoreCase("require") && !Files.exists(roots)))
+                ? new NonValidatingFactory.NonValidatingTM()
+                : Authorities.in(roots, revocations());
     }
 
-    private List<CRL> revocations() throws IOException, GeneralSecurityException {
+    /** Null if none is asked for. */
+    private @Nullable List<CRL> revocations() throws IOException, GeneralSecurityException {
         List<Path> files = new ArrayList<>();
         Optional<String> folder = get(UrlParameter.SSLCRLDIR);
         if (folder.isPresent()) {
@@ -127,7 +110,7 @@ public final class LibpqTls extends WrappedFactory {
         for (Path file : files) {
             lists.addAll(CertificateFactory.getInstance("X.509").generateCRLs(read(file)));
         }
-        return lists;
+        return lists.isEmpty() && folder.isEmpty() ? null : lists;
     }
 
     private KeyManager[] identity() throws IOException, GeneralSecurityException {
@@ -170,7 +153,7 @@ public final class LibpqTls extends WrappedFactory {
         }
     }
 
-    private static X509Certificate[] certificates(Path file) throws IOException {
+    static X509Certificate[] certificates(Path file) throws IOException {
         try {
             X509Certificate[] all = CertificateFactory.getInstance("X.509").generateCertificates(read(file)).stream()
                     .map(X509Certificate.class::cast)

@@ -69,6 +69,10 @@ public final class Urls {
                         .equals("verify-full")) {
             throw invalid(option, "sslrootcert=system needs sslmode=verify-full");
         }
+        if ("direct".equals(parameters.get(UrlParameter.SSLNEGOTIATION.key()))
+                && !parameters.getOrDefault(UrlParameter.SSLMODE.key(), "").matches("require|verify-.*")) {
+            throw invalid(option, "sslnegotiation=direct needs sslmode=require, verify-ca or verify-full");
+        }
         parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> SealedPasswords.seal(plain, config));
         return new PostgresSourceDef.Server(host, Integer.parseInt(port), database, user, password, parameters);
     }
@@ -118,6 +122,7 @@ public final class Urls {
         properties.setProperty("user", server.user());
         properties.setProperty("password", passwordOf(server, config));
         properties.setProperty("sslfactory", LibpqTls.class.getName());
+        properties.setProperty("sslhostnameverifier", LibpqHostNames.class.getName());
         return properties;
     }
 

@@ -49,7 +49,7 @@ class LibpqTlsTest {
 
     @BeforeAll
     static void requireTls() throws IOException, InterruptedException {
-        assertThat(succeeds("bash", "-c", CERTIFICATES)).isTrue();
+        assertThat(succeeds(folder, "bash", "-c", CERTIFICATES)).isTrue();
         for (String name : List.of("server.crt", "server.key", "ca.crt")) {
             SERVER.putFile(name, Files.readString(folder.resolve(name)));
         }
@@ -128,15 +128,15 @@ class LibpqTlsTest {
     }
 
     private static boolean libpqLogsIn(String parameters) throws IOException, InterruptedException {
-        return succeeds(PostgresPrograms.find("psql").toString(), "-Xwc", "SELECT", url(parameters));
+        return succeeds(folder, PostgresPrograms.find("psql").toString(), "-Xwc", "SELECT", url(parameters));
     }
 
     private static String url(String parameters) {
         return SERVER.url("postgres") + "?" + parameters.replace("~", folder + "/");
     }
 
-    private static boolean succeeds(String... command) throws IOException, InterruptedException {
-        ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
+    static boolean succeeds(Path directory, String... command) throws IOException, InterruptedException {
+        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD);
         return builder.start().waitFor() == 0;
     }

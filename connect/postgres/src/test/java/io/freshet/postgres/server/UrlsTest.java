@@ -61,6 +61,7 @@ class UrlsTest {
                 "postgres://me@db/d?sslmode=hunter2",
                 "postgres://me:hunter2@db/d%00",
                 "postgres://me:hunter2@db/d?service=x",
+                "postgres://me:hunter2@db/d?sslnegotiation=direct",
                 "postgres://me:hunter2@db/d?sslrootcert=system&sslmode=require",
                 "postgres://:hunter2@db/d"
             })

@@ -73,9 +73,9 @@ public final class KafkaOptions {
         settings.put(
                 CommonClientConfigs.SECURITY_PROTOCOL_CONFIG,
                 (user == null ? "" : "SASL_") + (sslMode(options).equals(VERIFIED) ? "SSL" : "PLAINTEXT"));
+        settings.put(SslConfigs.SSL_ENGINE_FACTORY_CLASS_CONFIG, BrokerTls.class);
         String authority = options.get("sslrootcert");
         if (authority != null) {
-            settings.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
             settings.put(SslConfigs.SSL_TRUSTSTORE_LOCATION_CONFIG, authority);
         }
         if (user != null) {
