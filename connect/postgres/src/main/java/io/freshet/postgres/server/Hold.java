@@ -113,6 +113,10 @@ public record Hold(PostgresSourceDef source, long owner) {
             SELECT CASE WHEN current_setting('server_version_num')::int >= 180000 THEN ''
                         ELSE 'has_sequence_privilege(''%s''::regclass, ''SELECT'') AND' END""";
 
+    /** An earlier release's sequence is unlogged. On some servers a promotion spoils such a one, and each trigger would then fail. */
+    private static final String LOGGING = """
+            SELECT format('ALTER SEQUENCE %%s SET LOGGED', oid::regclass) FROM pg_class WHERE oid = '%s'::regclass AND relpersistence = 'u'""";
+
     private static final String TRIGGERS = """
             SELECT tgrelid, tgrelid::regclass, proname, tgname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
             WHERE starts_with(tgname, '%s') AND tgparentid = 0""";
@@ -198,7 +202,7 @@ public record Hold(PostgresSourceDef source, long owner) {
         boolean isNew = !primary.one(PATIENCE + "; SELECT " + isInstalled(), row -> row.getBoolean(1));
         primary.execute("BEGIN; " + GATE.formatted(schema(), removal()));
         if (primary.one("SELECT " + sequence() + " IS NULL", row -> row.getBoolean(1))) {
-            primary.execute("CREATE UNLOGGED SEQUENCE " + schema() + ".armed");
+            primary.execute("CREATE SEQUENCE " + schema() + ".armed");
         }
         if (primary.one("SHOW server_version_num", row -> row.getInt(1)) < DUMPS_BY_OID) {
             primary.execute(OPEN_SCHEMA.formatted(schema(), openSchema()));
@@ -244,6 +248,9 @@ public record Hold(PostgresSourceDef source, long owner) {
             }
         }
         String sequence = primary.one("SELECT " + sequence(), row -> row.getString(1));
+        for (String statement : primary.all(LOGGING.formatted(sequence), row -> row.getString(1))) {
+            ifAllowed(primary, statement);
+        }
         String guard = primary.one(GUARD.formatted(sequence), row -> row.getString(1));
         List<Trigger> triggers = triggers(primary);
         if (triggers.stream().anyMatch(trigger -> trigger.function().equals(SHARED_FUNCTION))) {

@@ -52,6 +52,21 @@ class HoldTest {
     }
 
     @Test
+    void theSequenceIsLoggedEvenIfAnEarlierReleaseMadeIt() throws Exception {
+        Hold hold = holdFor("logged_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute(
+                    "CREATE ROLE logged_source; CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t");
+            String sequence = "SELECT oid::regclass FROM pg_class WHERE relname = 'armed' AND relpersistence = 'p'";
+            hold.install(session, Publication.describe(session, "p").layout());
+            session.execute(
+                    "ALTER SEQUENCE %s SET UNLOGGED".formatted(session.<String>one(sequence, row -> row.getString(1))));
+            hold.install(session, Publication.describe(session, "p").layout());
+            assertThat(session.all(sequence, _ -> true)).hasSize(1);
+        }
+    }
+
+    @Test
     void anOwnerDumpsWithoutReachingTheGateAndCanBeDropped() throws Exception {
         Hold hold = holdFor("dumped_source");
         PostgresServer postgres = PostgresServer.shared();
