@@ -12,7 +12,8 @@ public record Part(long tag, long content, boolean counted, List<Segment> segmen
     /**
      * Where the upstream stores rows. Each has an address from 0 up, which changes only when the stream has a change to the row.
      *
-     * @param layout changes when rows may have got other addresses all the same
+     * @param layout changes when rows may have got other addresses all the same, or two may have had one key for a time. A copy that is
+     *     under way then starts again.
      */
     public record Segment(long id, long layout) {}
 

@@ -105,7 +105,9 @@ public record Followed(
         return leaf.ownKey() == null ? published.key() : leaf.ownKey();
     }
 
+    /** A whole table notices a key that is taken twice. A copy can't, so it starts again under another index. */
     private static Part.Segment segmentOf(Layout.Leaf leaf) {
-        return new Part.Segment(leaf.oid(), leaf.storage().file());
+        long file = leaf.storage().file();
+        return new Part.Segment(leaf.oid(), leaf.keyIndex() == null ? file : Hashing.combine(file, leaf.keyIndex()));
     }
 }

@@ -48,7 +48,9 @@ record CatalogRows(Session session) {
                    ARRAY(SELECT a.attname::text FROM pg_constraint k JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
                          WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable ORDER BY attnum),
                    (SELECT xmin FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = c.reltype
-                      AND refclassid = 'pg_class'::regclass AND deptype = 'i')
+                      AND refclassid = 'pg_class'::regclass AND deptype = 'i'),
+                   (SELECT indexrelid FROM pg_index WHERE indrelid = c.oid
+                      AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (%s)""";
 
     private static final String COLUMNS = """
@@ -112,6 +114,7 @@ record CatalogRows(Session session) {
      * @param key the columns of its replica identity's index, or else of its primary key
      * @param primaryKey those of its primary key, if that is checked at once
      * @param birth the stamp of its row type's dependency on it, which no DDL alters
+     * @param keyIndex the oid of the index behind {@code key}, or 0
      */
     record TableRow(
             long oid,
@@ -126,7 +129,8 @@ record CatalogRows(Session session) {
             boolean schemaUsable,
             boolean hasPolicies,
             List<String> primaryKey,
-            long birth) {
+            long birth,
+            long keyIndex) {
         String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }
@@ -232,7 +236,8 @@ record CatalogRows(Session session) {
                         row.getBoolean(12),
                         row.getBoolean(13),
                         texts(row, 15),
-                        row.getLong(16)));
+                        row.getLong(16),
+                        row.getLong(17)));
     }
 
     List<ColumnRow> columns(Collection<Long> oids) throws SQLException {

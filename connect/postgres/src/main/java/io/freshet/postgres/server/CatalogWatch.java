@@ -1,5 +1,6 @@
 package io.freshet.postgres.server;
 
+import io.freshet.core.ClusterVersion;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ public final class CatalogWatch {
               SELECT xmin FROM pg_publication UNION ALL SELECT xmin FROM pg_publication_rel UNION ALL SELECT xmin FROM pg_publication_namespace
               UNION ALL SELECT xmin FROM pg_class WHERE oid = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (%2$s) AND attnum > 0
-              UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (%2$s)
+              UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (%3$s)
               UNION ALL SELECT xmin FROM pg_namespace WHERE oid = ANY (%4$s)
@@ -48,6 +49,9 @@ public final class CatalogWatch {
     private String census = "";
     private long censusAtNanos;
 
+    /** The cluster's at the last description, which says more at a later one. */
+    private int version;
+
     public CatalogWatch(Session session, String name) throws SQLException {
         this.session = session;
         this.name = name;
@@ -69,6 +73,7 @@ public final class CatalogWatch {
         parents.ask();
         boolean due = thorough || System.nanoTime() - censusAtNanos >= CENSUS_PERIOD.toNanos();
         if (!text("EXECUTE fingerprint").equals(fingerprint)
+                || version != ClusterVersion.spoken()
                 || (due && !takeCensus().equals(census))) {
             publication = describe();
         }
@@ -87,6 +92,7 @@ public final class CatalogWatch {
 
     /** In one snapshot with its fingerprint, so that no change falls between the two. */
     private Publication describe() throws SQLException {
+        version = ClusterVersion.spoken();
         session.execute(Publication.BEGIN);
         Publication described = Publication.describeWithin(session, name);
         // A partition's columns change only with its table's.

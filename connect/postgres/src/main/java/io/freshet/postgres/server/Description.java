@@ -1,6 +1,7 @@
 package io.freshet.postgres.server;
 
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.postgres.server.CatalogRows.ColumnRow;
@@ -127,7 +128,7 @@ final class Description {
                         followed,
                         key,
                         leaves.stream()
-                                .map(leaf -> leafOf(leaf, ownKeys.get(leaf.oid())))
+                                .map(leaf -> leafOf(leaf, ownKeys.get(leaf.oid()), key.isEmpty() ? null : row))
                                 .toList(),
                         senders,
                         families.heirsOf(table).stream()
@@ -145,14 +146,17 @@ final class Description {
         return published && !primary.isEmpty() && !Set.copyOf(primary).equals(Set.copyOf(key)) ? primary : null;
     }
 
-    private Layout.Leaf leafOf(Node leaf, @Nullable List<String> ownKey) {
+    /** @param keyed its table, if that has a key */
+    private Layout.Leaf leafOf(Node leaf, @Nullable List<String> ownKey, @Nullable TableRow keyed) {
+        TableRow indexed = ownKey == null ? keyed : rowOf(leaf);
         Entry entry = families.entryOf(families.senderOf(leaf));
         return new Layout.Leaf(
                 leaf.oid(),
                 families.stampOf(leaf),
                 entry != null && entry.hasFilter() ? entry.oid() : 0,
                 rowOf(leaf).storage(),
-                ownKey);
+                ownKey,
+                indexed == null || ClusterVersion.spoken() < 6 ? null : indexed.keyIndex());
     }
 
     private List<String> fieldsOf(Node sender) {

@@ -1,5 +1,6 @@
 package io.freshet.postgres.server;
 
+import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
 import java.util.List;
@@ -116,13 +117,16 @@ public record Layout(String stamp, List<Table> tables) {
      * @param stamp of all that puts it in its table and in the publication
      * @param filter the oid of the publication's entry whose condition its rows must meet, or 0
      * @param ownKey its key, if its table has none and its changes come under its own name
+     * @param keyIndex the oid of the index that keeps its rows' key unique, if they have one. Under another, or in between, two rows may
+     *     have had the same.
      */
     public record Leaf(
             long oid,
             String stamp,
             long filter,
             Storage storage,
-            @Nullable List<String> ownKey) {}
+            @Nullable List<String> ownKey,
+            @Since(6) @Nullable Long keyIndex) {}
 
     /**
      * Where a leaf's rows are.

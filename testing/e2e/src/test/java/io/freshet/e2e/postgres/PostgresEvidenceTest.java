@@ -187,6 +187,50 @@ class PostgresEvidenceTest {
         }
     }
 
+    /** A writer of another table keeps the first snapshot from ending. */
+    @Test
+    void aKeyThatIsTakenTwiceDuringACopyLosesNoRow() throws SQLException {
+        String full =
+                "; ALTER TABLE %1$s REPLICA IDENTITY FULL; INSERT INTO %1$s SELECT i, i FROM generate_series(1, 9) i";
+        try (Following source = Following.prepare(
+                        "renumbered",
+                        Following.shared(2),
+                        "CREATE TABLE t (id int PRIMARY KEY, n int)" + full.formatted("t"),
+                        "CREATE TABLE p (id int, n int) PARTITION BY LIST (n)",
+                        "CREATE TABLE p1 PARTITION OF p (PRIMARY KEY (id)) DEFAULT" + full.formatted("p1"),
+                        "CREATE TABLE busy (id int PRIMARY KEY)");
+                Connection writer = source.connect(source.primary)) {
+            Following.rows(writer, "BEGIN", "LOCK busy IN ROW EXCLUSIVE MODE");
+            run(source.servers.createSourceOnPrimary("renumbered"));
+            source.awaitStatus("snapshot_rows", "18");
+            source.write("""
+                    ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = id + 1; ALTER TABLE t ADD PRIMARY KEY (id);
+                    ALTER TABLE p1 DROP CONSTRAINT p1_pkey; INSERT INTO p VALUES (1, 0); DELETE FROM p WHERE n = 1;
+                    ALTER TABLE p1 ADD PRIMARY KEY (id)""");
+            Following.rows(writer, "COMMIT");
+            source.assertSame("renumbered.t", ALL);
+            source.assertSame("renumbered.p", "TABLE p");
+
+            source.write("REINDEX TABLE CONCURRENTLY t", "UPDATE t SET n = 0");
+            source.assertSame("renumbered.t", ALL);
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void aPartitionsNewKeyIsNoticed() {
+        try (Following source = Following.start(
+                "rekeyed",
+                Following.shared(2),
+                "CREATE TABLE t (id int NOT NULL, n int NOT NULL) PARTITION BY LIST (n)",
+                "CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) DEFAULT; INSERT INTO t VALUES (1, 1)")) {
+            source.createView("rekeyed_v", ALL);
+            source.assertSame("rekeyed_v", ALL);
+            source.write("ALTER TABLE t1 DROP CONSTRAINT t1_pkey, ADD PRIMARY KEY (n)", "INSERT INTO t VALUES (1, 2)");
+            source.assertSame("rekeyed_v", ALL);
+        }
+    }
+
     @Test
     void aChildThatRejoinsItsParentIsReadByItsPresentColumns() {
         try (Following source = Following.start(
