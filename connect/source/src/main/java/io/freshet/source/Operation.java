@@ -74,7 +74,8 @@ public sealed interface Operation {
      *
      * @param table as the catalog has it, without the DDL
      * @param unlessEmpty the error if the table has a row, or null if it may
-     * @param joint if given, the commit only holds the table's changes under this number. They land once the catalog's table has it
+     * @param joint if given, the commit only holds the table's changes under this number. They land once the catalog's
+     *     table has it. Such a fence waits for any other, and its count says by how many generations the table had gone on
      */
     record Fence(
             TableDef table,
@@ -82,6 +83,11 @@ public sealed interface Operation {
             @Nullable Long joint) implements Operation {
         public Fence(TableDef table, @Nullable SqlError unlessEmpty) {
             this(table, unlessEmpty, null);
+        }
+
+        /** The fence as it went up. */
+        public Fence raisedWith(TransactionResult.Effect effect) {
+            return new Fence(table.atGeneration(table.generation() + (int) effect.count()), unlessEmpty, joint);
         }
     }
 

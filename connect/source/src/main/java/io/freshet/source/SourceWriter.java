@@ -6,6 +6,7 @@ import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,9 +25,9 @@ public interface SourceWriter {
 
     /**
      * Tells whether the source has committed a transaction. If it has not and {@code bars} is set, it never will. The answer is
-     * {@link Fate#UNDECIDED} if no primary gives one in time.
+     * empty if no primary gives one in time.
      */
-    void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback);
+    void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback);
 
     /** How many requests wait for their answers. */
     int unanswered();

@@ -11,6 +11,7 @@ import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +103,8 @@ class LateWritesTest {
     }
 
     private Fate decide() {
-        return sim.await(done -> source.writer.decide(ID, true, Duration.ofSeconds(5), done));
+        return sim.<Optional<Fate>>await(done -> source.writer.decide(ID, true, Duration.ofSeconds(5), done))
+                .orElse(Fate.UNDECIDED);
     }
 
     private void overwriteAndHeal() {

@@ -2,6 +2,7 @@ package io.freshet.plan;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
@@ -128,6 +129,21 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(21)
     record ReplaceAllOrNone() implements Replacing {}
 
+    /** Has the requests that came before it in its batch computed, for a transaction that will make them again when it commits. */
+    @Tag(100)
+    @Since(6)
+    record PrepareViews() implements Replacing {}
+
+    /** Gives up the requests that were prepared with this one, unless they have ended. */
+    @Tag(101)
+    @Since(6)
+    record WithdrawViews(long id, SqlError reason) implements Replacing {}
+
+    /** Closes the switches of its batch's requests, however far their drafts are. Only the controller adds it. */
+    @Tag(102)
+    @Since(6)
+    record SwitchAtOnce() implements Replacing {}
+
     /** Asks for a new plan of an outdated view, unless the definition that it was made from is gone or being replaced. It waits for no other request of its batch. */
     @Tag(14)
     record RenewView(Replanned renewed) implements Replacing {}
@@ -168,6 +184,11 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     /** Stops computing a definition that has been replaced. */
     @Tag(18)
     record ForgetRetired(long id) implements Replacing {}
+
+    /** Whether nothing is left of a transaction with these changes if its replacements are given up. Held rows count, by their {@link PassFence}. */
+    static boolean onlyReplace(List<CatalogChange> changes) {
+        return changes.stream().allMatch(change -> change instanceof Replacing || change instanceof Premise);
+    }
 
     /** The materialized views that the query which it defines reads, if it defines one. */
     default Stream<ViewDef> inputsIn(Catalog catalog) {

@@ -31,6 +31,7 @@ final class CatalogEdit {
 
     private boolean knowsDependents;
     private boolean hasPremises;
+    private boolean switchesAtOnce;
 
     CatalogEdit(Catalog next) {
         this.next = next;
@@ -92,6 +93,9 @@ final class CatalogEdit {
         }
         renaming.settle();
         next.replacements.settle(next.version());
+        if (switchesAtOnce) {
+            next.replacements.commit(next.version());
+        }
         next.indexes.values().removeIf(index -> !isIndexable(index));
         sinks.requireViews(this::dependedOn);
         settleRoles();
@@ -339,6 +343,9 @@ final class CatalogEdit {
                 changed.add(view.relation());
             }
             case CatalogChange.ReplaceAllOrNone _ -> next.replacements.tie(next.version());
+            case CatalogChange.PrepareViews _ -> next.replacements.prepare(next.version());
+            case CatalogChange.WithdrawViews(long id, SqlError reason) -> next.replacements.withdraw(id, reason);
+            case CatalogChange.SwitchAtOnce _ -> switchesAtOnce = true;
             case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
             case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(List.of(drafts));
             case CatalogChange.CloseSwitches(List<List<Long>> switches) -> next.replacements.close(switches);

@@ -1,9 +1,12 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Since;
+import io.freshet.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  *       before the switch.
  * </ol>
  *
+ * <p>A switch that may yet be given up must be all that is left of its transaction. So one that does more than replace views
+ * closes its switch in the very change that commits it. To spare readers the fill, it first <em>prepares</em> the same requests:
+ * their drafts are computed, but never close, and the commit takes them over.
+ *
  * <p>A view whose table is being copied afresh would go wrong with its next step, and its draft can't be filled yet. So it is
  * <em>frozen</em> until its switch: the stores go on showing it, and take no more steps of it.
  */
@@ -60,12 +67,35 @@ public final class Replacements {
      *
      * @param tied whether it is given up with any other of its batch. Earlier releases stored nothing, which is false.
      * @param forced true if no statement asked for it, and its view can't go on as it was
+     * @param stage null unless its transaction does more than replace views
      */
     public record Request(
             ViewDef view,
             long batch,
             @Nullable Boolean tied,
-            @Nullable Boolean forced) {}
+            @Nullable Boolean forced,
+            @Since(6) @Nullable Stage stage) {
+        Request at(Stage next) {
+            return new Request(view, batch, true, forced, next);
+        }
+
+        boolean precedesCommit() {
+            return stage == Stage.PREPARING || stage == Stage.PREPARED;
+        }
+    }
+
+    /** How far a transaction is that does more than replace views. */
+    public enum Stage {
+        /** It waits for its drafts, and has committed nothing. */
+        @Tag(1)
+        PREPARING,
+        /** They are current. */
+        @Tag(2)
+        PREPARED,
+        /** All else that it did has taken effect, and its switch is closing. */
+        @Tag(3)
+        COMMITTED
+    }
 
     /** How a request ended: with a switch, or else with the error. */
     public record Ending(long request, @Nullable SqlError error) {}
@@ -149,6 +179,31 @@ public final class Replacements {
 
     public boolean isPending(long request) {
         return requests.stream().anyMatch(pending -> pending.view.id() == request);
+    }
+
+    /** The pending requests at this stage. */
+    public List<ViewDef> requestedAt(Stage stage) {
+        return requests.stream()
+                .filter(request -> request.stage == stage)
+                .map(Request::view)
+                .toList();
+    }
+
+    /** Whether these drafts are current, and only wait for a transaction to commit. */
+    public boolean awaitsCommit(List<ViewDef> members) {
+        List<Request> early =
+                requestsOf(members).filter(Request::precedesCommit).toList();
+        return !early.isEmpty() && early.stream().allMatch(request -> request.stage == Stage.PREPARED);
+    }
+
+    /** Whether the rest of a transaction that replaces this definition has taken effect. */
+    public boolean isLeftBehind(ViewDef view) {
+        List<ViewDef> committed = closing.isEmpty() ? List.of() : requestedAt(Stage.COMMITTED);
+        return !committed.isEmpty()
+                && named.withId(view.id()) != null
+                && switchesOf(committed).stream()
+                        .flatMap(List::stream)
+                        .anyMatch(draft -> draft.relation() == view.relation());
     }
 
     /** How a request ended, if it did so recently. */
@@ -303,28 +358,73 @@ public final class Replacements {
 
     /** The view may have been renamed since it was planned. */
     private Request newRequest(ViewDef view, long batch, @Nullable Boolean forced) {
-        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false, forced);
+        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false, forced, null);
     }
 
     void rename(long relation, QualifiedName name) {
         requests.replaceAll(request -> request.view.relation() == relation
-                ? new Request(request.view.renamed(name), request.batch, request.tied, request.forced)
+                ? new Request(request.view.renamed(name), request.batch, request.tied, request.forced, request.stage)
                 : request);
         drafts.rename(relation, name);
         retired.rename(relation, name);
     }
 
     void tie(long batch) {
-        requests.replaceAll(request -> request.batch == batch ? new Request(request.view, batch, true, null) : request);
+        requests.replaceAll(request ->
+                request.batch == batch ? new Request(request.view, batch, true, null, request.stage) : request);
     }
 
-    /** Gives up the view's request, and those that are tied to it. */
+    void prepare(long batch) {
+        requests.replaceAll(request -> request.batch == batch ? request.at(Stage.PREPARING) : request);
+    }
+
+    /**
+     * Closes the switches of a batch that has been settled. Another transaction that is only preparing in one of them must not
+     * take effect with it, and is given up.
+     */
+    void commit(long batch) {
+        List<ViewDef> own = requests.stream()
+                .filter(request -> request.batch == batch)
+                .map(Request::view)
+                .toList();
+        List<Request> rivals = switchesOf(own).stream()
+                .flatMap(this::requestsOf)
+                .filter(Request::precedesCommit)
+                .toList();
+        if (!rivals.isEmpty()) {
+            rivals.forEach(rival -> end(
+                    request -> request.batch == rival.batch,
+                    CatalogEdit.changedMeanwhile("a view in the same switch").error()));
+            settle(batch);
+        }
+        switchesOf(own).forEach(members -> members.forEach(draft -> closing.add(draft.id())));
+        if (ClusterVersion.spoken() >= 6) {
+            requests.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
+        }
+    }
+
+    /** Gives up the view's request, and those that are tied to it, unless their transaction has committed. */
     private void overtake(ViewDef view, String fate) {
-        requestFor(view)
-                .ifPresent(own -> end(
-                        request -> request.view.relation() == view.relation()
-                                || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
-                        concurrent(view, fate)));
+        requestFor(view).ifPresent(own -> {
+            if (own.stage == Stage.COMMITTED) {
+                throw beingReplaced();
+            }
+            end(
+                    request -> request.view.relation() == view.relation()
+                            || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
+                    own.precedesCommit()
+                            ? CatalogEdit.changedMeanwhile("materialized view " + view.name())
+                                    .error()
+                            : concurrent(view, fate));
+        });
+    }
+
+    /** Gives up the requests that were prepared with this one, and no others. */
+    void withdraw(long id, SqlError reason) {
+        requests.stream()
+                .filter(request -> request.view.id() == id && request.precedesCommit())
+                .findFirst()
+                .ifPresent(own -> end(request -> request.batch == own.batch, reason));
     }
 
     void abandon(long id, SqlError reason) {
@@ -342,14 +442,24 @@ public final class Replacements {
         }
     }
 
-    /** Closes those of these sets of drafts that are one whole switch. */
+    /** Closes those of these sets of drafts that are one whole switch. One that is being prepared is only noted as current. */
     void close(List<List<Long>> meant) {
-        Set<Set<Long>> whole = switches().stream()
-                .map(members -> members.stream().map(ViewDef::id).collect(Collectors.toSet()))
-                .collect(Collectors.toSet());
+        Map<Set<Long>, List<ViewDef>> whole = new HashMap<>();
+        switches()
+                .forEach(members -> whole.put(members.stream().map(ViewDef::id).collect(Collectors.toSet()), members));
         for (List<Long> ids : meant) {
-            if (whole.contains(new HashSet<>(ids))) {
-                closing.addAll(ids);
+            List<ViewDef> members = whole.get(new HashSet<>(ids));
+            if (members != null) {
+                Set<Long> early = requestsOf(members)
+                        .filter(Request::precedesCommit)
+                        .map(Request::batch)
+                        .collect(Collectors.toSet());
+                if (early.isEmpty()) {
+                    closing.addAll(ids);
+                } else {
+                    requests.replaceAll(
+                            request -> early.contains(request.batch) ? request.at(Stage.PREPARED) : request);
+                }
             }
         }
     }
@@ -430,11 +540,13 @@ public final class Replacements {
         boolean disturbed = closing.stream().anyMatch(id -> drafts.withId(id) == null)
                 || switches().stream()
                         .anyMatch(members ->
-                                members.stream().map(this::isClosing).distinct().count() > 1);
+                                members.stream().map(this::isClosing).distinct().count() > 1)
+                || requests.stream()
+                        .filter(Request::precedesCommit)
+                        .anyMatch(request ->
+                                draftOf(request.view).filter(this::isClosing).isPresent());
         if (disturbed) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access because a view is being replaced just now");
+            throw beingReplaced();
         }
         if (!frozen.isEmpty()) {
             switches().stream()
@@ -465,6 +577,16 @@ public final class Replacements {
             root = parent;
         }
         return root;
+    }
+
+    private static SqlException beingReplaced() {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "could not serialize access because a view is being replaced just now");
+    }
+
+    private Stream<Request> requestsOf(List<ViewDef> members) {
+        Set<Long> relations = relationsOf(members);
+        return requests.stream().filter(request -> relations.contains(request.view.relation()));
     }
 
     private Optional<Request> requestFor(ViewDef draft) {

@@ -247,7 +247,7 @@ public record TableDef(
     }
 
     /** Whether this is that revision, or was made from it. */
-    boolean descendsFrom(TableDef earlier) {
+    public boolean descendsFrom(TableDef earlier) {
         return earlier.columns.size() <= columns.size()
                 && dropped.containsAll(earlier.dropped)
                 && IntStream.range(0, earlier.columns.size())

@@ -463,7 +463,7 @@ public record ViewDef(
     }
 
     /** Whether it has the other's text and plan. */
-    boolean isPlannedAs(ViewDef other) {
+    public boolean isPlannedAs(ViewDef other) {
         return hasTextOf(other) && plan.equals(other.plan);
     }
 

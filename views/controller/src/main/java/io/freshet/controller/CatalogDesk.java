@@ -13,6 +13,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogDelta;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class CatalogDesk {
     void write(long writer, CatalogWrites.Change change, Consumer<CatalogWrites.Reply> answer) {
         take(
                 () -> {
-                    Command.CommitCatalog command = commandFor(writer, change, state.catalog(), after -> {
+                    Command.CommitCatalog command = commandFor(writer, whole(change), state.catalog(), after -> {
                         if (!Boolean.TRUE.equals(change.restored())) {
                             budget.check(state.catalog(), change.changes(), after);
                         }
@@ -60,6 +61,16 @@ final class CatalogDesk {
                             : refusal(writer, change, TOO_BIG);
                 },
                 effect -> answer.accept(replyTo(change.stamp().id(), effect)));
+    }
+
+    /** A replacement that commits beside anything else must never be given up, or shown later than the rest. */
+    private static CatalogWrites.Change whole(CatalogWrites.Change change) {
+        List<CatalogChange> changes = new ArrayList<>(change.changes());
+        if (!CatalogChange.onlyReplace(changes)
+                && changes.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
+            changes.add(new CatalogChange.SwitchAtOnce());
+        }
+        return new CatalogWrites.Change(change.stamp(), changes, change.known(), change.restored());
     }
 
     /** Makes a change of the controller's own, unless that has been overtaken, and calls back either way. */

@@ -10,7 +10,6 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Premise;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
 import java.util.LinkedHashMap;
@@ -34,8 +33,7 @@ final class CatalogReceipts {
      */
     record Request(long writer, Stamp stamp, @Nullable TransactionId known, List<Long> awaited) {
         static Request of(long writer, CatalogWrites.Change change, Catalog after) {
-            boolean onlyReplaces = change.changes().stream()
-                    .allMatch(each -> each instanceof CatalogChange.Replacing || each instanceof Premise);
+            boolean onlyReplaces = CatalogChange.onlyReplace(change.changes());
             List<Long> awaited = change.changes().stream()
                     .flatMap(each -> onlyReplaces && each instanceof CatalogChange.ReplaceView(ViewDef view)
                             ? Stream.of(view.id())

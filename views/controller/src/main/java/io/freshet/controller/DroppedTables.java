@@ -2,11 +2,13 @@ package io.freshet.controller;
 
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +17,7 @@ import java.util.function.Consumer;
 /**
  * Sees to it that sources free the tables that the catalog has dropped. The gateway that dropped one tells its source
  * too, and has a period's start, but it may die first or find no primary. For the same reason it decides the DDL
- * behind a fence or a tentative table that a source has had for too long.
+ * behind a fence or a tentative table that a source has had for too long, and tells sources of held rows that have been committed.
  */
 final class DroppedTables {
     private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -26,6 +28,9 @@ final class DroppedTables {
     private final CatalogDesk desk;
     private final Timer ticker;
     private Set<Long> seenBefore = Set.of();
+
+    /** For each table that has had held rows, the generation that this leader has told its source. */
+    private Map<Long, Integer> announced = Map.of();
 
     DroppedTables(
             Env env, ControllerState state, Map<String, SourceProbe> probes, CatalogDesk desk, Consumer<Command> log) {
@@ -39,6 +44,30 @@ final class DroppedTables {
 
     void close() {
         ticker.cancel();
+    }
+
+    /**
+     * Lands held rows at once, or writes that are sent long after their gateway has died would come before them. The views that
+     * their transaction replaces switch first.
+     */
+    void catalogChanged() {
+        if (!state.catalog()
+                .replacements()
+                .requestedAt(Replacements.Stage.COMMITTED)
+                .isEmpty()) {
+            return;
+        }
+        Map<Long, Integer> told = new HashMap<>();
+        for (TableDef table : state.catalog().tables()) {
+            SourceProbe probe = table.notes().joint() == 0 ? null : probes.get(table.source());
+            if (probe != null && probe.isResponsive()) {
+                if (!table.generation().equals(announced.get(table.id()))) {
+                    probe.announce(table);
+                }
+                told.put(table.id(), table.generation());
+            }
+        }
+        announced = told;
     }
 
     /** The source asks until it has an answer. If the table is gone, that comes with the order to free it. */
@@ -60,6 +89,7 @@ final class DroppedTables {
     }
 
     private void tellSources() {
+        catalogChanged();
         Map<Long, String> unfreed = state.unfreedTables();
         unfreed.forEach((id, source) -> {
             SourceProbe probe = probes.get(source);

@@ -185,6 +185,7 @@ final class Leadership {
             }
             case Effect.CatalogChanged changed -> {
                 followSources();
+                droppedTables.catalogChanged();
                 watchers.catalogChanged(changed.delta());
             }
             case Effect.Placed _ -> {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +37,20 @@ final class Switchovers {
     /** A view is not switched to sources that have had no moment for this long. */
     private static final long STALLED_MICROS = 5_000_000;
 
+    /** How long current drafts are kept for a transaction that has prepared them. Its gateway may be gone. */
+    private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(30);
+
+    private static final SqlError NEVER_COMMITTED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access because a transaction in the same switch took too long to commit");
+
     private final Env env;
     private final ControllerState state;
     private final CatalogDesk desk;
     private final StoreInspector stores;
     private final long keptNanos;
     private final Map<Long, Long> retiredAt = new HashMap<>();
+    private final Map<Long, Long> preparedAt = new HashMap<>();
 
     private final DraftProgress progress = new DraftProgress();
 
@@ -61,6 +70,9 @@ final class Switchovers {
             return;
         }
         forgetOldest(replacements.retired());
+        overdue(replacements.requestedAt(Replacements.Stage.PREPARED), preparedAt, COMMIT_PATIENCE.toNanos())
+                .findFirst()
+                .ifPresent(this::giveUpPrepared);
         if (replacements.drafts().isEmpty()) {
             return;
         }
@@ -84,6 +96,7 @@ final class Switchovers {
                 .collect(Collectors.toSet());
         Predicate<ViewDef> isSettled = draft -> replacements.isClosing(draft) || settled.containsKey(draft.id());
         List<List<ViewDef>> due = switches.stream()
+                .filter(drafts -> !replacements.awaitsCommit(drafts))
                 .filter(drafts -> isRenewal(drafts)
                         ? drafts.stream().anyMatch(isSettled.or(draft -> stopped.contains(draft.id())))
                         : drafts.stream().allMatch(isSettled))
@@ -187,15 +200,26 @@ final class Switchovers {
     }
 
     private void forgetOldest(List<ViewDef> retired) {
-        List<Long> ids = retired.stream().map(ViewDef::id).toList();
-        retiredAt.keySet().retainAll(new HashSet<>(ids));
-        List<CatalogChange> expired = ids.stream()
-                .filter(id -> env.nanoTime() - retiredAt.computeIfAbsent(id, _ -> env.nanoTime()) > keptNanos)
+        List<CatalogChange> expired = overdue(retired, retiredAt, keptNanos)
                 .<CatalogChange>map(CatalogChange.ForgetRetired::new)
                 .toList();
         if (!expired.isEmpty()) {
             submit(expired);
         }
+    }
+
+    /** The second change finds nothing to do, unless other requests can't do without the prepared ones. */
+    private void giveUpPrepared(long request) {
+        change(new CatalogChange.WithdrawViews(request, NEVER_COMMITTED));
+        change(new CatalogChange.AbandonDrafts(request, NEVER_COMMITTED));
+    }
+
+    /** The ids of those that this leader first saw among them too long ago. */
+    private Stream<Long> overdue(List<ViewDef> views, Map<Long, Long> seenAt, long patienceNanos) {
+        List<Long> ids = views.stream().map(ViewDef::id).toList();
+        seenAt.keySet().retainAll(new HashSet<>(ids));
+        ids.forEach(id -> seenAt.putIfAbsent(id, env.nanoTime()));
+        return ids.stream().filter(id -> env.nanoTime() - seenAt.getOrDefault(id, env.nanoTime()) > patienceNanos);
     }
 
     private void change(CatalogChange change) {

@@ -14,6 +14,7 @@ import io.freshet.source.Transaction;
 import io.freshet.source.wire.WriterProtocol;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Runs transactions over a {@link LeaderWriter}'s sessions with the primary. */
@@ -46,7 +47,7 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     @Override
-    public void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback) {
+    public void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback) {
         primary.send(new Question(transaction, bars, timeout, callback));
     }
 
@@ -121,10 +122,10 @@ public final class PrimaryWriter implements SourceWriter {
     private final class Question extends WriteRequest<WriterProtocol.Request, WriterProtocol.Reply> {
         private final TransactionId transaction;
         private final boolean bars;
-        private final Consumer<Fate> callback;
+        private final Consumer<Optional<Fate>> callback;
         private final Timer timer;
 
-        Question(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback) {
+        Question(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback) {
             this.transaction = transaction;
             this.bars = bars;
             this.callback = callback;
@@ -145,12 +146,12 @@ public final class PrimaryWriter implements SourceWriter {
         @Override
         protected void onReply(WriterProtocol.Reply reply) {
             timer.cancel();
-            callback.accept(((WriterProtocol.Decided) reply).fate());
+            callback.accept(Optional.of(((WriterProtocol.Decided) reply).fate()));
         }
 
         @Override
         protected void onFailure(SqlError error) {
-            callback.accept(Fate.UNDECIDED);
+            callback.accept(Optional.empty());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -58,6 +59,13 @@ public final class Statement {
     /** The table's definition, if the statement vouches that the catalog has it. */
     public @Nullable TableDef announced() {
         return isFence() || template instanceof WriterProtocol.AlterTemplate ? template.table() : null;
+    }
+
+    /** The joint transaction that it fences its table for, 0 if it does so for other DDL, and null if it is no fence. */
+    public @Nullable Long fencesFor() {
+        return template instanceof WriterProtocol.FenceTemplate fence
+                ? Objects.requireNonNullElse(fence.joint(), 0L)
+                : null;
     }
 
     boolean isFence() {
@@ -165,9 +173,17 @@ public final class Statement {
         if (unlessEmpty != null && !inputs.work().isEmpty()) {
             throw unlessEmpty.toException();
         }
+        TableDef table = fence.table();
+        TableDef latest = inputs.work().context().definitions().apply(table.id());
+        if (fence.joint() != null && latest != null && ClusterVersion.spoken() >= 6) {
+            // Its rows have been checked against whatever DDL came first. A fence that is up is its own, from an
+            // earlier copy.
+            table = table.atGeneration(Math.max(table.generation(), latest.generation() - (latest.isFenced() ? 1 : 0)));
+            inputs.output().addCount((long) table.generation() - fence.table().generation());
+        }
         inputs.work()
-                .setFence(fence.table()
-                        .with(TableNotes.NONE.withJoint(Objects.requireNonNullElse(fence.joint(), 0L), Datum.NULL)));
+                .setFence(table.with(
+                        TableNotes.NONE.withJoint(Objects.requireNonNullElse(fence.joint(), 0L), Datum.NULL)));
         return _ -> true;
     }
 

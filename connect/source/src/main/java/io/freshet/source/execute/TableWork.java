@@ -123,6 +123,11 @@ final class TableWork {
         return fence;
     }
 
+    /** Whether its changes are to wait behind its fence for the catalog. */
+    boolean isHeld() {
+        return fence != null && fence.notes().joint() != 0;
+    }
+
     void setFence(TableDef definition) {
         fence = definition;
     }

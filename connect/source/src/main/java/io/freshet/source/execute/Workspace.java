@@ -142,9 +142,28 @@ public final class Workspace {
         return tables.stream().anyMatch(work -> tableIds.test(work.table().id()));
     }
 
-    public boolean fences(long tableId) {
+    public boolean writes(long tableId) {
         TableWork work = find(tableId);
-        return work != null && work.fence() != null;
+        return work != null && work.loggedRows() > 0;
+    }
+
+    /** One of its {@link #fences}. */
+    public @Nullable TableDef fenceOf(long tableId) {
+        TableWork work = find(tableId);
+        return work == null ? null : work.fence();
+    }
+
+    /** Whether the changes that its fences are to hold are too many for that. */
+    public boolean holdsTooMuch() {
+        long rows = 0;
+        long bytes = 0;
+        for (TableWork work : tables) {
+            if (work.isHeld()) {
+                rows += work.loggedRows();
+                bytes += work.loggedBytes();
+            }
+        }
+        return rows > MAX_SMALL_ROWS || bytes > MAX_SMALL_BYTES;
     }
 
     /** The tables that its commit fences, as the catalog had them. */
@@ -162,14 +181,26 @@ public final class Workspace {
     /** The ids of the tables that were emptied. */
     public long[] emptiedTables() {
         return tables.stream()
-                .filter(work -> work.overlay().hidesTable())
+                .filter(work -> work.overlay().hidesTable() && !work.isHeld())
                 .mapToLong(work -> work.table().id())
                 .toArray();
     }
 
-    /** The net changes. Nothing may touch the workspace or what it covers until they have all been read. */
+    /** The net changes that no fence is to hold. Nothing may touch the workspace or what it covers until they have all been read. */
     public NetChanges changes() {
+        for (TableWork work : tables) {
+            if (work.isHeld()) {
+                return new NetChanges(
+                        tables.stream().filter(each -> !each.isHeld()).toList());
+            }
+        }
         return new NetChanges(tables);
+    }
+
+    /** The net changes of one table. */
+    public NetChanges changesOf(long tableId) {
+        return new NetChanges(
+                tables.stream().filter(work -> work.table().id() == tableId).toList());
     }
 
     /** Whether another transaction's change could alter anything that this watched workspace read or wrote. */

@@ -100,7 +100,7 @@ final class BigCommit {
         } else if (proposed > 0) {
             seal();
         } else {
-            committer.commitNothing(submission, job, job.workspace().fences());
+            committer.commitNothing(submission, job, Committer.fencesOf(job.workspace()));
             onEnded.run();
         }
     }
@@ -137,7 +137,7 @@ final class BigCommit {
 
     private void seal() {
         sealing = true;
-        committer.raiseFences(job.workspace().fences(), () -> {});
+        committer.raiseFences(Committer.fencesOf(job.workspace()), () -> {});
         List<TransactionResult.Effect> effects = job.effects();
         proposer.seal(
                 new LogEntry.Seal(context.database().firstPiece(), List.of(submission.receipt(effects))),

@@ -95,23 +95,18 @@ final class Committer {
 
     /** Commits a small workspace and answers, unless the guard objects. Then it does nothing, and returns false. */
     boolean commit(Submission submission, Job job, Guard guard) {
-        List<TableDef> fences = job.workspace().fences();
+        List<TableDef> fences = fencesOf(job.workspace());
         for (TableDef table : fences) {
-            if (!guard.allowsFence(table)) {
+            if (!guard.allowsFence(table) || (isJoint(table) && !guard.allows(submission, heldBy(table)))) {
                 return false;
             }
         }
         changes.clear();
-        for (NetChanges net = job.workspace().changes(); net.hasMore(); ) {
-            net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
+        append(job.workspace().changes(), changes);
+        if (changes.length() > 0 && !guard.allows(submission, changes)) {
+            return false;
         }
-        if (changes.length() > 0) {
-            if (!guard.allows(submission, changes)) {
-                return false;
-            }
-            defineTables(job.workspace());
-        }
-        fences.replaceAll(this::withHeldRows);
+        defineTables(job.workspace());
         if (changes.length() == 0) {
             commitNothing(submission, job, fences);
             return true;
@@ -122,17 +117,31 @@ final class Committer {
         return true;
     }
 
-    /** Takes a table's changes out of the commit, if its fence is to hold them. */
-    private TableDef withHeldRows(TableDef fence) {
-        if (!isJoint(fence)) {
-            return fence;
+    /** The workspace's fences, each with the changes that it is to hold. */
+    static List<TableDef> fencesOf(Workspace workspace) {
+        List<TableDef> fences = workspace.fences();
+        fences.replaceAll(fence -> {
+            if (!isJoint(fence)) {
+                return fence;
+            }
+            RowBuilder held = new RowBuilder();
+            append(workspace.changesOf(fence.id()), held);
+            return fence.with(fence.notes().withJoint(fence.notes().joint(), Datum.of(held.toBytes())));
+        });
+        return fences;
+    }
+
+    private static void append(NetChanges net, RowBuilder to) {
+        while (net.hasMore()) {
+            net.nextPage((table, key, oldRow, newRow) -> Changes.append(to, table, key, oldRow, newRow));
         }
-        Changes all = Changes.of(changes.toBytes());
+    }
+
+    private static RowBuilder heldBy(TableDef fence) {
         RowBuilder held = new RowBuilder();
-        changes.clear();
-        all.forEach((table, key, oldRow, newRow) ->
-                Changes.append(table == fence.id() ? held : changes, table, key, oldRow, newRow));
-        return fence.with(fence.notes().withJoint(fence.notes().joint(), Datum.of(held.toBytes())));
+        Changes.of(fence.notes().held().bytes())
+                .forEach((table, key, oldRow, newRow) -> Changes.append(held, table, key, oldRow, newRow));
+        return held;
     }
 
     private static boolean isJoint(TableDef fence) {
@@ -240,19 +249,13 @@ final class Committer {
         return error == null ? refusalOfFences(job.workspace()) : error;
     }
 
-    private @Nullable SqlError refusalOfFences(Workspace workspace) {
-        for (TableDef fence : workspace.fences()) {
-            long holder = definitions.notes(fence.id()).joint();
-            if (holder != 0 && holder != fence.notes().joint()) {
-                return Job.CONFLICT;
-            } else if (isJoint(fence) && !workspace.isSmall()) {
-                return new SqlError(
+    private static @Nullable SqlError refusalOfFences(Workspace workspace) {
+        return !workspace.holdsTooMuch()
+                ? null
+                : new SqlError(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "a transaction that changes both the catalog and an older table can write only a few rows",
+                        "a transaction that changes the catalog can write only a few rows to older tables",
                         "Write them in a transaction of their own.");
-            }
-        }
-        return null;
     }
 
     private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {

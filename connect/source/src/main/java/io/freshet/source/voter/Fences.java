@@ -5,12 +5,14 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.execute.Statement;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Table;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -71,6 +73,29 @@ final class Fences {
                             "The table can be used again as soon as the controller reaches the source.");
         }
 
+        /**
+         * News passes, and so does DDL where the catalog can choose between it and this one's. Transactions with held rows take
+         * turns. A table that such a transaction has only read may be read.
+         */
+        private boolean letsPass(Submission submission, @Nullable Workspace kept) {
+            long holder = table.notes().joint();
+            List<Statement> statements = submission.statementsOn(table.id());
+            for (Statement statement : statements) {
+                if (statement.announced() != null) {
+                    Long own = statement.fencesFor();
+                    return own == null || own == holder;
+                }
+            }
+            TableDef own = kept == null ? null : kept.fenceOf(table.id());
+            if (own != null) {
+                return own.notes().joint() == holder;
+            }
+            return holder != 0
+                    && table.notes().held().bytes().length == 0
+                    && statements.stream().allMatch(Statement::isRead)
+                    && (kept == null || !kept.writes(table.id()));
+        }
+
         private boolean isOverdue() {
             return isAwaitedFor(AWAITED_PATIENCE) || env.nanoTime() - raisedNanos >= IDLE_PATIENCE.toNanos();
         }
@@ -122,14 +147,12 @@ final class Fences {
         }
     }
 
-    /** A fence that the request must wait for, if there is one. DDL passes those of its own tables. */
+    /** A fence that the request must wait for, if there is one. */
     @Nullable
     Fence before(Submission submission, @Nullable Workspace kept) {
         for (Fence fence : up.values()) {
             long table = fence.table.id();
-            if ((submission.uses(table) || (kept != null && kept.uses(table)))
-                    && !submission.defines(table)
-                    && (kept == null || !kept.fences(table))) {
+            if ((submission.uses(table) || (kept != null && kept.uses(table))) && !fence.letsPass(submission, kept)) {
                 return fence;
             }
         }

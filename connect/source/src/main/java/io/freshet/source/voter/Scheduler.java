@@ -137,6 +137,8 @@ final class Scheduler {
         // Held rows need a position. The controller is asked until the fence is gone.
         if (!definitions.decides(table) || (continuity.takesRequests() && !lane.isSealing())) {
             committer.learn(table);
+        } else if (lane.isSealing()) {
+            env.schedule(ROOM_POLL, () -> learn(table));
         }
     }
 

@@ -4,6 +4,7 @@ import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
+import io.freshet.source.execute.Statement;
 import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.List;
@@ -52,11 +53,12 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return calls.stream().anyMatch(call -> call.statement().tableId() == table);
     }
 
-    /** Whether it fences the table, or brings news of its definition. */
-    boolean defines(long table) {
+    /** Its statements about one table. */
+    List<Statement> statementsOn(long table) {
         return calls.stream()
-                .anyMatch(call ->
-                        call.statement().tableId() == table && call.statement().announced() != null);
+                .map(Job.Call::statement)
+                .filter(statement -> statement.tableId() == table)
+                .toList();
     }
 
     /** Whether it asks for rows that the client hasn't seen. */

@@ -60,7 +60,7 @@ public final class Cluster {
     private record RowCounts(Map<Long, Long> byTable, long nanos) {}
 
     private final Env env;
-    private final JointCommits jointCommits = new JointCommits();
+    private final JointCommits jointCommits = new JointCommits(this::writer);
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Meters meters;

@@ -1,7 +1,6 @@
 package io.freshet.gateway.query;
 
 import io.freshet.core.Check;
-import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -181,19 +180,12 @@ final class InputReader {
             tables.stream().filter(table -> !fromPrimary.containsKey(table)).forEach(t -> sources.add(t.source()));
             int reads = views.size() + tables.size() - fromPrimary.size();
             Snapshot shared = scope.snapshot();
-            // One view may lag behind the tables of its own source, as it does between two statements.
-            boolean isOneView = reads == 1
-                    && views.size() == 1
-                    && (primary == null
-                            || (scope.writesTo(primary)
-                                    && sources.stream()
-                                            .allMatch(each -> each.equals(primary) || each.equals(Frontier.TIME))));
+            boolean isOneView = reads == 1 && views.size() == 1 && primary == null;
             if (reads == 0 || (isOneView && shared == null)) {
                 return openAll(fromPrimary, null);
             }
-            List<Input.Table> beside = isOneView
-                    ? List.of()
-                    : tables.stream().filter(fromPrimary::containsKey).toList();
+            List<Input.Table> beside =
+                    tables.stream().filter(fromPrimary::containsKey).toList();
             beside.forEach(table -> sources.add(table.source()));
             PrimaryAtMoment agreement = new PrimaryAtMoment(
                     cluster, job, scope, beside.stream().map(this::readOf).toList());
@@ -205,12 +197,11 @@ final class InputReader {
                     agreement::mayTryAnother,
                     at -> Futures.attempt(() -> {
                         requireCopied(at.moment());
+                        views.forEach(input -> at.requireSwitched(input.view()));
                         if (shared != null) {
                             views.forEach(input -> at.requireExisted(input.view(), cluster.catalog()));
                         }
-                        tables.stream()
-                                .filter(table -> !isOneView || !fromPrimary.containsKey(table))
-                                .forEach(table -> at.requireSameNames(table, cluster.catalog()));
+                        tables.forEach(table -> at.requireSameNames(table, cluster.catalog()));
                         return agreement
                                 .check(at.moment())
                                 .thenCompose(_ -> openAll(fromPrimary, at))

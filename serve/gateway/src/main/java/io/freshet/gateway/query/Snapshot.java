@@ -15,7 +15,6 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.source.Operation;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -51,8 +50,16 @@ public final class Snapshot implements AutoCloseable {
      * A moment that has been taken.
      *
      * @param named the catalog that counts at it
+     * @param after one that is no older than the moment
      */
-    record Pinned(Moment moment, Pin pin, Catalog named) {
+    record Pinned(Moment moment, Pin pin, Catalog named, Catalog after) {
+        /** A moment that may have the rest of a transaction must not show the definitions that it replaces. */
+        void requireSwitched(ViewDef view) {
+            if (after.replacements().isLeftBehind(view)) {
+                throw conflict("view \"" + view.name() + "\" was being replaced at this transaction's moment");
+            }
+        }
+
         /**
          * A view that was made since has a version at the moment's frontier if its sources have been quiet. Its name may have
          * meant another view, or it may read definitions that don't count at the moment. This goes by definition, since a
@@ -205,7 +212,10 @@ public final class Snapshot implements AutoCloseable {
                                 close();
                                 lateMoments += sources.size() > 1 ? 1 : 0;
                                 best[0] = new Pinned(
-                                        late.moment(), cluster.mirror().pin(late.moment()), fresh.named);
+                                        late.moment(),
+                                        cluster.mirror().pin(late.moment()),
+                                        fresh.named,
+                                        cluster.catalog());
                                 pinned = best[0];
                             } else if (late.isComing()) {
                                 return Futures.againAfter(job.sleep(RETRY_DELAY));
@@ -240,13 +250,20 @@ public final class Snapshot implements AutoCloseable {
         Map<Long, Long> landed = cluster.jointCommits().landed();
         return job.await(cluster.controller().takeNamedMoment()).thenCompose(named -> {
             List<TableDef> inDoubt = cluster.jointCommits()
-                    .inDoubt(named.catalog(), named.moment().frontier(), landed);
+                    .inDoubt(named.catalog(), table -> named.moment().frontier().has(table.source()), landed);
             if (!inDoubt.isEmpty()) {
                 return Futures.all(
                                 inDoubt.stream().map(table -> land(job, table)).toList())
                         .thenCompose(_ -> takeNow(job));
             }
-            Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog());
+            Catalog after = cluster.catalog();
+            // Nothing tells any more whether a switch that has ended since was all of its transaction.
+            if (after.version() != named.catalog().version()
+                    && after.views().stream()
+                            .anyMatch(view -> view.switchSeq() >= named.moment().seq())) {
+                return takeNow(job);
+            }
+            Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog(), after);
             pinned = taken;
             return CompletableFuture.completedFuture(taken);
         });
@@ -254,14 +271,9 @@ public final class Snapshot implements AutoCloseable {
 
     /** A moment that has a transaction's DDL must have its rows. */
     private CompletableFuture<Done> land(Job job, TableDef table) {
-        return job.await(cluster.writer(table.source()).tell(new Operation.Alter(table)))
-                .thenCompose(told -> {
-                    if (!told) {
-                        return job.sleep(RETRY_DELAY);
-                    }
-                    cluster.jointCommits().noteLanded(table);
-                    return Futures.done();
-                });
+        return cluster.jointCommits()
+                .tryToLand(job, table)
+                .thenCompose(told -> told ? Futures.done() : job.sleep(RETRY_DELAY));
     }
 
     @Override

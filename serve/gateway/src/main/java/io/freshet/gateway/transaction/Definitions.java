@@ -20,9 +20,11 @@ import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,11 +41,12 @@ public final class Definitions {
     private final List<CatalogChange> changes = new ArrayList<>();
     private final AlteredTables altered;
     private final ReplacedViews replaced;
+    private final PreparedViews prepared;
     private final List<Long> droppedViews = new ArrayList<>();
-    private List<Operation.Fence> fences = List.of();
+    private final List<Operation.Fence> fences = new ArrayList<>();
 
-    /** Whether the source has heard of the commit, for each table whose fence held rows. */
-    private CompletableFuture<List<Boolean>> landed = CompletableFuture.completedFuture(List.of());
+    /** The tables whose fences held rows, as the commit has left them. */
+    private List<TableDef> holding = List.of();
 
     /** The new tables that may have rows at their source before the catalog has them. */
     private List<TableDef> filled = List.of();
@@ -66,6 +69,7 @@ public final class Definitions {
         this.overlaid = base;
         this.visible = base;
         this.replaced = new ReplacedViews(cluster);
+        this.prepared = new PreparedViews(cluster);
     }
 
     Catalog catalog() {
@@ -235,10 +239,7 @@ public final class Definitions {
         return isCommitted;
     }
 
-    /**
-     * Adds fences to the transaction's work at the sources, which commits before the catalog does. From then on nobody
-     * uses those tables until the DDL is decided, so what the transaction read of them still holds when it commits.
-     */
+    /** Does all that must come before the commits, and can still be taken back. */
     CompletableFuture<Done> prepare(Job job, SourceWork sources, JointWrites written) {
         if (catalog().tables().stream().anyMatch(TableDef::awaitsKey)) {
             throw TableDef.withoutKey();
@@ -246,6 +247,43 @@ public final class Definitions {
         if (hasBorrowed) {
             throw entangled();
         }
+        boolean isJoint = !written.tables().isEmpty();
+        return sources.settle(job)
+                .thenCompose(_ -> landInputs(job))
+                .thenCompose(_ -> isJoint || !CatalogChange.onlyReplace(changes)
+                        ? prepared.fill(job, replaced.requests())
+                        : Futures.done())
+                // Only the controller can lift a fence, so none goes up on a table in use while it is away.
+                .thenCompose(_ -> isJoint
+                        ? job.await(cluster.controller().refreshCatalog()).thenApply(_ -> Done.DONE)
+                        : Futures.done())
+                .thenCompose(_ -> fence(job, sources, written));
+    }
+
+    /** Workers don't wait at a fence, so a new definition could show a transaction's new tables without its held rows. */
+    private CompletableFuture<Done> landInputs(Job job) {
+        List<ViewDef> defined = changes.stream()
+                .flatMap(change -> switch (change) {
+                    case CatalogChange.CreateView(ViewDef view) -> visible.viewOfRelation(view.relation()).stream();
+                    case CatalogChange.ReplaceView(ViewDef view) -> visible.viewOfRelation(view.relation()).stream();
+                    default -> Stream.empty();
+                })
+                .toList();
+        if (defined.isEmpty()) {
+            return Futures.done();
+        }
+        Set<Long> read = new HashSet<>();
+        visible.withDependencies(defined)
+                .forEach(view -> read.addAll(view.plan().scannedIds()));
+        return cluster.jointCommits().land(job, base, table -> read.contains(table.id()));
+    }
+
+    /**
+     * Adds fences to the transaction's work at the sources, which commits before the catalog does. From then on nobody
+     * uses those tables until the DDL is decided, so what the transaction read of them still holds when it commits.
+     */
+    private CompletableFuture<Done> fence(Job job, SourceWork sources, JointWrites written) {
+        var _ = catalog();
         filled = changes.stream()
                 .flatMap(change -> change instanceof CatalogChange.CreateTable(TableDef table)
                                 && table.source().equals(sources.target())
@@ -253,12 +291,14 @@ public final class Definitions {
                         : Stream.empty())
                 .toList();
         check(written);
-        fences = new ArrayList<>(altered.fences(base));
+        fences.addAll(altered.fences(base));
         if (!written.tables().isEmpty()) {
             List<Long> read = new ArrayList<>(sources.readAtTarget());
             fences.forEach(fence -> read.remove(Long.valueOf(fence.table().id())));
-            written.fences(base, read, cluster.env().random().nextLong(1, Long.MAX_VALUE))
-                    .forEach(fences::add);
+            sources.holdAtCommit(
+                    written.fences(base, read, cluster.env().random().nextLong(1, Long.MAX_VALUE))
+                            .toList(),
+                    fences::add);
         }
         Map<String, List<Operation>> bySource = new TreeMap<>();
         for (Operation.Fence fence : fences) {
@@ -283,19 +323,20 @@ public final class Definitions {
                                 : undo(job))
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> {
-                    landed = Futures.all(fences.stream()
+                    prepared.forget();
+                    holding = fences.stream()
                             .filter(fence -> fence.joint() != null)
                             .flatMap(fence -> changed.table(fence.table().id()).stream())
-                            .map(table -> cluster.writer(table.source()).tell(new Operation.Alter(table)))
-                            .toList());
+                            .toList();
                     return altered.announce(job, changed, filled);
                 })
                 .thenCompose(_ -> awaitViewsGone(job))
-                .thenCompose(_ -> replaced.awaitSwitch(
-                        job,
-                        changes.stream()
-                                .allMatch(change ->
-                                        change instanceof Premise || change instanceof CatalogChange.ReplaceView)));
+                .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded)));
+    }
+
+    /** Lets go of what was prepared for a commit that has not happened. */
+    void close() {
+        prepared.withdraw();
     }
 
     /** Left to the source, each fence would keep others waiting for seconds. */
@@ -319,7 +360,9 @@ public final class Definitions {
 
     /** After the commit of a joint transaction, gives a position that has its rows. */
     CompletableFuture<Long> land(Job job, String source) {
-        return Futures.attempt(() -> job.await(landed))
+        return Futures.attempt(() -> job.await(Futures.all(holding.stream()
+                        .map(table -> cluster.writer(source).tell(new Operation.Alter(table)))
+                        .toList())))
                 .thenCompose(told ->
                         cluster.summary(job, source).thenApply(summary -> summary.filter(_ -> !told.contains(false))))
                 .exceptionally(_ -> Optional.empty())

@@ -17,6 +17,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class ReplacedViews {
     private static final Duration ABANDON_PATIENCE = Duration.ofMillis(1500);
 
     /** For another transaction whose requests are given up with this one's. */
-    private static final SqlError BYSTANDER = new SqlError(
+    static final SqlError BYSTANDER = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access because another replacement in the same switch was cancelled");
 
@@ -58,6 +59,10 @@ final class ReplacedViews {
 
     boolean isEmpty() {
         return requests.isEmpty();
+    }
+
+    Collection<ViewDef> requests() {
+        return requests.values();
     }
 
     void remove(long relation) {
@@ -110,13 +115,16 @@ final class ReplacedViews {
     }
 
     /**
-     * Waits for the switch. If the client gives up, so does the replacement.
+     * Waits for the switch.
      *
-     * @param alone whether the transaction did nothing else, so that a failure leaves nothing of it behind
+     * @param alone whether the transaction did nothing else. Only then is the replacement given up if the client gives up
      */
     CompletableFuture<Done> awaitSwitch(Job job, boolean alone) {
         return awaitEndings(job)
-                .exceptionallyCompose(failure -> abandon(Futures.toError(failure)))
+                .exceptionallyCompose(failure -> alone
+                        ? abandon(Futures.toError(failure))
+                        : CompletableFuture.failedFuture(
+                                LeaderWriter.unknown(Futures.toError(failure)).toException()))
                 .thenApply(done -> {
                     requireSwitched(alone);
                     return done;
@@ -193,6 +201,7 @@ final class ReplacedViews {
                 .map(ended -> cancellation == null ? ended : cancellation)
                 .orElse(null);
         if (error != null) {
+            // Only a controller of release 0.4.0 gives up a replacement that was not alone.
             throw alone
                     ? error.toException()
                     : new SqlException(

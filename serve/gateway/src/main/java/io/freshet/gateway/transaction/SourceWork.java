@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ public final class SourceWork {
 
     /** The rows that the writes answered so far have changed. */
     private long changedRows;
+
+    private List<Operation.Fence> holding = List.of();
+    private Consumer<Operation.Fence> onHeld = _ -> {};
 
     private final Refusals refusals;
     private Duration patience = Duration.ZERO;
@@ -223,6 +227,15 @@ public final class SourceWork {
         });
     }
 
+    /**
+     * Has the commit only hold the changes of these tables of the target. The fences wait for those of other transactions, so each
+     * is reported with the generation that it went up at. Nothing may be queued.
+     */
+    void holdAtCommit(List<Operation.Fence> fences, Consumer<Operation.Fence> raised) {
+        holding = fences;
+        onHeld = raised;
+    }
+
     private static CompletableFuture<Done> inTurn(
             CompletableFuture<Done> start, Set<String> sources, Function<String, CompletableFuture<?>> step) {
         CompletableFuture<Done> all = start;
@@ -277,8 +290,12 @@ public final class SourceWork {
 
     private CompletableFuture<Long> commitNow(Job job, boolean implicit) {
         long start = cluster.env().nanoTime();
-        return call(job, written(), queue.operations(), true).thenApply(result -> {
+        List<Operation> last = holding.isEmpty() ? queue.operations() : List.copyOf(holding);
+        return call(job, written(), last, true).thenApply(result -> {
             queue.deliver(result, implicit);
+            for (int i = 0; i < holding.size(); i++) {
+                onHeld.accept(holding.get(i).raisedWith(effects(result).get(i)));
+            }
             cluster.meters().commits().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
             return ((TransactionResult.Done) result).position();
         });

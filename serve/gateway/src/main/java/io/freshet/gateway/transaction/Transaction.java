@@ -462,6 +462,9 @@ public final class Transaction implements ReadScope {
     void close() {
         sources.abandon();
         savepoints.close();
+        if (definitions != null) {
+            definitions.close();
+        }
         if (id != null) {
             cluster.transactionIds().end(id, standing);
         }

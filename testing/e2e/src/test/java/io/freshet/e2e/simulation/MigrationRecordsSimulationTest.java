@@ -4,7 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.plan.Catalog;
 import io.freshet.sim.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -26,6 +28,7 @@ class MigrationRecordsSimulationTest {
     private SqlGateways gateways;
     private SqlClient one;
     private SqlClient two;
+    private long lastJoint;
     private int sent;
     private boolean ended;
 
@@ -54,10 +57,26 @@ class MigrationRecordsSimulationTest {
 
     /** Leaves a migration's rows held at their source, and its gateway cut off from the controller. */
     private void strand() {
-        succeed(one, "BEGIN; " + migration(1));
-        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
+        strand(migration(1));
+    }
+
+    private void strand(String migration) {
+        succeed(one, "BEGIN; " + migration);
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
         one.query("COMMIT", _ -> {});
+        sim.runFor(ofMillis(50));
+        sim.network().heal();
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
         sim.runFor(ofMillis(300));
+    }
+
+    /** Lets a stranded migration commit in the catalog, while nobody who knows that can tell the source. */
+    private void commitUnheard() {
+        sim.network().heal();
+        sim.network()
+                .cut((from, to) -> (from.equals("gateway-1") || from.startsWith("controller-")) && to.startsWith("a-"));
+        sim.runFor(ofSeconds(1));
+        sim.node("gateway-1").kill();
     }
 
     @Test
@@ -76,14 +95,100 @@ class MigrationRecordsSimulationTest {
     void aMomentHasTheRowsOfItsDdlThoughTheirSourceWasNeverTold() {
         start(1);
         strand();
+        commitUnheard();
+        VOTERS.forEach(voter -> sim.node(voter).restart());
+        sim.network().heal();
+        sim.runFor(ofSeconds(3));
+
+        assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
+    }
+
+    @Test
+    void aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf() {
+        start(1);
+        strand("CREATE TABLE a.saved (n int PRIMARY KEY); INSERT INTO a.saved VALUES (40); UPDATE a.total SET n = -40");
+        commitUnheard();
+        succeed(two, "CREATE MATERIALIZED VIEW whole AS SELECT saved.n + total.n FROM a.saved, a.total");
+        sim.network().heal();
+
+        assertThat(succeed(two, "TABLE whole")).isEqualTo("0");
+    }
+
+    @Test
+    void heldRowsLandBeforeALaterWriteThoughTheirGatewayHasDied() {
+        start(1);
+        succeed(one, "CREATE TABLE a.later (id int PRIMARY KEY)");
+        strand();
         sim.network().heal();
         sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
         sim.runFor(ofSeconds(1));
         sim.node("gateway-1").kill();
-        VOTERS.forEach(voter -> sim.node(voter).restart());
-        sim.runFor(ofSeconds(3));
+        sim.runFor(ofSeconds(2));
+        succeed(two, "INSERT INTO a.later VALUES (1)");
 
         assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
+        assertThat(succeed(two, "SELECT table_name FROM freshet.changes('a', 0, 99) ORDER BY position DESC LIMIT 1"))
+                .isEqualTo("later");
+    }
+
+    @Test
+    void aMigrationThatFindsNoControllerHoldsUpNoTable() {
+        start(1);
+        succeed(one, "BEGIN; CREATE SCHEMA m1; TABLE a.total; INSERT INTO a.done (name) VALUES ('m1')");
+        sim.node("controller-1").kill();
+        sim.node("controller-2").kill();
+        assertThat(one.run("COMMIT").state()).isEqualTo("57P03");
+
+        assertThat(succeed(two, "UPDATE a.total SET n = 7 RETURNING n")).isEqualTo("7");
+        assertThat(succeed(two, "SELECT count(*) FROM a.done")).isEqualTo("0");
+    }
+
+    @Test
+    void aTableThatAnUndecidedMigrationHasOnlyReadCanBeRead() {
+        start(1);
+        strand("CREATE SCHEMA m1; TABLE a.total; INSERT INTO a.done (name) VALUES ('m1')");
+        sim.node("controller-1").kill();
+        sim.node("controller-2").kill();
+
+        assertThat(succeed(two, "SELECT n FROM a.total")).isEqualTo("0");
+        assertThat(two.run("UPDATE a.total SET n = 7").state()).isEqualTo("57P03");
+    }
+
+    @Test
+    void aMigrationMayFillANewTableWithManyRows() {
+        start(1);
+        succeed(
+                one,
+                "CREATE TABLE a.big (id int PRIMARY KEY); INSERT INTO a.big SELECT generate_series(1, 5000);"
+                        + "TRUNCATE a.total; INSERT INTO a.total VALUES (1, 0); " + migration(1));
+
+        assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
+        assertThat(succeed(two, "SELECT count(*) FROM a.big")).isEqualTo("5000");
+    }
+
+    @Test
+    void migrationsThatArriveWithTheirCommitsTakeTurns() {
+        start(1);
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            SqlClient.patient(sim, gateways, "gateway-" + (1 + i % 2))
+                    .query("CREATE SCHEMA m%1$d; INSERT INTO a.done VALUES (%1$d)".formatted(i), answers::add);
+        }
+        sim.runUntil(() -> answers.size() == 30);
+
+        assertThat(answers).extracting(SqlClient.Answer::state).containsOnlyNulls();
+        assertThat(succeed(two, COUNTS)).isEqualTo("30 0 30");
+    }
+
+    @Test
+    void aGatewayThatIsCutOffDoesNotCallACommittedTransactionUndecided() {
+        start(1);
+        String id = succeed(one, "BEGIN; UPDATE a.total SET n = 1; SELECT pg_current_xact_id(); COMMIT");
+        String status = "SELECT pg_xact_status('" + id + "')";
+        assertThat(succeed(two, status)).isEqualTo("committed");
+        sim.network().isolate("gateway-2");
+
+        assertThat(two.run(status).state()).isEqualTo("57P03");
     }
 
     @Test
@@ -182,6 +287,74 @@ class MigrationRecordsSimulationTest {
                 .isNotEmpty()
                 .isSubsetOf(names.split(","));
         assertThat(others).anyMatch(SqlClient.Answer::succeeded);
+    }
+
+    /** Each has a record and a replacement, some of them more, and is disturbed at a random step. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void rowsDefinitionsAndReplacementsTakeEffectTogetherOrNotAtAll(long seed) {
+        start(seed);
+        succeed(two, "CREATE TABLE a.base (id int PRIMARY KEY); INSERT INTO a.base VALUES (0)");
+        succeed(two, "CREATE MATERIALIZED VIEW v AS SELECT id FROM a.base; CREATE MATERIALIZED VIEW w AS TABLE v");
+        for (int number = 1; number <= 8; number++) {
+            migrateDisturbed(number);
+        }
+    }
+
+    private void migrateDisturbed(int number) {
+        List<String> parts = new ArrayList<>(List.of("INSERT INTO a.done VALUES (%1$d)", "CREATE SCHEMA m%1$d"));
+        String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT ";
+        String table = "CREATE TABLE a.t%1$d (id int PRIMARY KEY); INSERT INTO a.t%1$d VALUES (%1$d); ";
+        List<String> replacements = List.of(
+                replace + "id + %1$d AS id FROM a.base",
+                table + replace + "id + %1$d AS id FROM a.base",
+                table + replace + "id FROM a.t%1$d",
+                "ALTER TABLE a.base ADD c%1$d int DEFAULT %1$d; " + replace + "c%1$d AS id FROM a.base");
+        parts.add(sim.random().nextInt(3), replacements.get(sim.random().nextInt(replacements.size())));
+        boolean makesSchema = sim.random().nextBoolean() || !parts.remove("CREATE SCHEMA m%1$d");
+        SqlClient client = SqlClient.patient(sim, gateways, "gateway-1");
+        String id = succeed(
+                client, ("BEGIN; " + String.join("; ", parts) + "; SELECT pg_current_xact_id()").formatted(number));
+        int millis = 1 + sim.random().nextInt(sim.random().nextBoolean() ? 40 : 1500);
+        int disturbance = sim.random().nextInt(5);
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        client.query((disturbance == 0 ? "SET statement_timeout = " + millis + "; " : "") + "COMMIT", answers::add);
+        sim.after(ofMillis(millis), () -> {
+            switch (disturbance) {
+                case 1 -> sim.node("gateway-1").restart();
+                case 2 ->
+                    sim.node("controller-" + (1 + sim.random().nextInt(3))).restart();
+                case 3 -> sim.node(VOTERS.get(sim.random().nextInt(3))).restart();
+                default -> {}
+            }
+        });
+
+        String recorded = "SELECT count(*) FROM a.done WHERE id = " + number;
+        String replaced = "SELECT count(*) FROM w WHERE id = " + number;
+        for (Duration end = sim.elapsed().plusSeconds(4);
+                answers.isEmpty() || sim.elapsed().compareTo(end) < 0;
+                sim.runFor(ofMillis(sim.random().nextInt(answers.isEmpty() ? 20 : 1000)))) {
+            SqlClient.Answer atOneMoment = two.run("SELECT (%s) = (%s)".formatted(recorded, replaced));
+            assertThat(atOneMoment.value()).isEqualTo(atOneMoment.succeeded() ? "t" : null);
+            if ("1".equals(two.run(recorded).value())) {
+                assertThat(succeed(two, replaced)).isEqualTo("1");
+            }
+            Catalog restored = gateways.catalog().switched();
+            assertThat(restored.view("v").orElseThrow().sql().contains(String.valueOf(number)))
+                    .isEqualTo(restored.table("a", "done").orElseThrow().notes().joint() != lastJoint);
+        }
+
+        String outcome = gateways.run(recorded);
+        assertThat(gateways.run(replaced)).isEqualTo(outcome);
+        assertThat(gateways.run("SELECT count(*) FROM pg_namespace WHERE nspname = 'm" + number + "'"))
+                .isEqualTo(makesSchema ? outcome : "0");
+        assertThat(gateways.run("SELECT (pg_xact_status('" + id + "') = 'committed')::int"))
+                .isEqualTo(outcome);
+        if (!answers.getFirst().isUnknown()) {
+            assertThat(outcome).isEqualTo(answers.getFirst().succeeded() ? "1" : "0");
+        }
+        lastJoint = gateways.catalog().table("a", "done").orElseThrow().notes().joint();
+        client.hangUp();
     }
 
     private void repeat(SqlClient client, IntFunction<String> sql, List<SqlClient.Answer> answers) {

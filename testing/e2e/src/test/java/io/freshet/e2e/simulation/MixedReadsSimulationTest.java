@@ -142,6 +142,19 @@ class MixedReadsSimulationTest {
         succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; " + statements + "; COMMIT");
     }
 
+    @Test
+    void aWriteNeverJoinsATableWithAnOlderViewOfItsSource() {
+        String gap = "INSERT INTO a.notes SELECT v - sum FROM a.kept, total WHERE id = 1 RETURNING n";
+        change("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM a.kept");
+        succeed("TABLE total");
+        change(BUMP + 1);
+        conflict(gap);
+        succeed("ROLLBACK");
+
+        succeed(BUMP + 1);
+        assertThat(succeed(gap)).isEqualTo("0");
+    }
+
     private void keepBumping() {
         other.query(BUMP + 1, answer -> {
             assertThat(answer.state()).isNull();

@@ -182,18 +182,22 @@ class RenamingSimulationTest {
     }
 
     @Test
-    void aViewCatchesUpWithAPlainViewWhoseReplacementTimedOut() {
+    void aPlainViewWhoseReplacementTimedOutStaysAsItWasWithItsReaders() {
         Clients gateway = sim.node("gateway-1").instance(Clients.class);
         ViewRenewal.start(gateway.env, gateway.controller(), () -> Statements.newId(sim.random()));
         succeed(one, "CREATE MATERIALIZED VIEW kept AS TABLE plain");
-        succeed(one, "TABLE kept");
+        String before = succeed(one, "TABLE kept");
         sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
         assertThat(two.run("SET statement_timeout = 1000; CREATE OR REPLACE VIEW plain AS TABLE next")
                         .state())
-                .isEqualTo("40003");
+                .isEqualTo("57014");
         sim.network().heal();
         sim.runFor(Duration.ofSeconds(10));
 
+        assertThat(succeed(one, "TABLE kept"))
+                .isEqualTo(succeed(one, "TABLE plain"))
+                .isEqualTo(before);
+        succeed(one, "CREATE OR REPLACE VIEW plain AS TABLE next");
         assertThat(succeed(one, "TABLE kept")).isEqualTo("-1");
     }
 

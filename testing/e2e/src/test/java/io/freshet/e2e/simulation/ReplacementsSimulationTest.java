@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ class ReplacementsSimulationTest {
             + " CREATE MATERIALIZED VIEW taxes AS SELECT sum(tax) FROM items";
     private static final String WIDEN_ITEMS = REPLACE + "items AS SELECT amount, code, 1 AS tax FROM a.item";
     private static final String FEED = REPLACE + "feed AS SELECT to_jsonb(i) ->> 'tax' AS tax FROM items i";
+    private static final String SCHEMAS = "SELECT count(*) FROM pg_namespace WHERE nspname = 'm'";
     private static final String UNDONE_DDL = "SAVEPOINT s; CREATE MATERIALIZED VIEW junk AS SELECT 1";
 
     private final Scenario scenario = new Scenario(1);
@@ -73,7 +76,7 @@ class ReplacementsSimulationTest {
         List<String> workers = sim.config().names(Role.WORKER);
         sim.network().cut((from, to) -> workers.contains(from) && to.startsWith("b-"));
         List<SqlClient.Answer> commit = send(one, "COMMIT");
-        assertThat(two.run("TABLE taxes").state()).isEqualTo("55000");
+        assertThat(two.run("TABLE taxes").state()).isEqualTo("42P01");
         assertThat(commit).isEmpty();
         sim.network().heal();
 
@@ -82,16 +85,16 @@ class ReplacementsSimulationTest {
     }
 
     @Test
-    void aViewOfAColumnThatNeverCameFailsUntilItIsMended() {
+    void aViewOfAColumnThatNeverCameIsNotMade() {
         succeed(one, ADD_TAXES);
         holdFills();
-        assertThat(one.run("SET statement_timeout = 2000; COMMIT").state()).isEqualTo("40003");
+        assertThat(one.run("SET statement_timeout = 2000; COMMIT").state()).isEqualTo("57014");
         sim.network().heal();
         succeed(one, "RESET statement_timeout");
 
-        assertThat(two.run("SELECT count(*) FROM taxes").state()).isEqualTo("55000");
+        assertThat(two.run("SELECT count(*) FROM taxes").state()).isEqualTo("42P01");
         assertThat(succeed(two, "TABLE total")).isEqualTo("100");
-        succeed(one, ADD_TAXES.replace("CREATE MATERIALIZED VIEW ", REPLACE) + "; COMMIT");
+        succeed(one, ADD_TAXES + "; COMMIT");
         assertThat(succeed(two, "TABLE taxes")).isEqualTo("20");
     }
 
@@ -286,6 +289,66 @@ class ReplacementsSimulationTest {
                         + "feed AS SELECT to_jsonb(i) FROM items i; COMMIT");
 
         assertThat(succeed(two, "TABLE feed")).isEqualTo("{\"amount\": 100}");
+    }
+
+    @Test
+    void theOldDefinitionServesWhileAMigrationFillsTheNewOneWhichItsCommitTakesOver() {
+        holdFills();
+        List<SqlClient.Answer> migration = send(one, DOUBLE_ITEMS + "; CREATE SCHEMA m");
+        assertThat(succeed(two, "TABLE total")).isEqualTo("100");
+        assertThat(succeed(two, SCHEMAS)).isEqualTo("0");
+        List<Long> drafts =
+                catalog().replacements().drafts().stream().map(ViewDef::id).toList();
+        sim.network().heal();
+
+        assertThat(await(migration).state()).isNull();
+        assertThat(catalog().views()).extracting(ViewDef::id).containsAll(drafts);
+        assertThat(drafts).hasSize(2);
+        assertThat(succeed(two, "TABLE total")).isEqualTo("200");
+    }
+
+    @Test
+    void theDraftsOfAMigrationWhoseGatewayDiedAreDropped() {
+        holdFills();
+        var _ = send(two, DOUBLE_ITEMS + "; CREATE SCHEMA m");
+        sim.node("gateway-2").kill();
+        sim.network().heal();
+        assertThat(catalog().replacements().drafts()).isNotEmpty();
+        sim.runFor(ofSeconds(40));
+
+        assertThat(catalog().replacements().drafts()).isEmpty();
+        assertThat(succeed(one, "TABLE total")).isEqualTo("100");
+        assertThat(succeed(one, SCHEMAS)).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; CREATE SCHEMA other"})
+    void aMigrationThatIsCancelledDoesNotSwitchWithAnother(String more) {
+        List<SqlClient.Answer> hasty = sendInVain(DOUBLE_ITEMS + "; CREATE SCHEMA m");
+        List<SqlClient.Answer> patient = send(one, NEGATE_TOTAL + more);
+        assertThat(await(hasty).state()).isEqualTo("57014");
+        sim.network().heal();
+
+        assertThat(await(patient).state()).isNull();
+        assertThat(succeed(one, "TABLE total")).isEqualTo("-100");
+        assertThat(succeed(one, SCHEMAS)).isEqualTo("0");
+    }
+
+    @Test
+    void aMigrationThatSwitchesAtOnceLeavesOutOneThatHasNotCommitted() {
+        succeed(two, "BEGIN; " + NEGATE_TOTAL + "; CREATE SCHEMA m");
+        holdFills();
+        List<SqlClient.Answer> preparing = send(two, "COMMIT");
+        succeed(one, "ALTER TABLE a.item ADD n int DEFAULT 3; " + DOUBLE_ITEMS.replace("2", "n"));
+        sim.network().heal();
+
+        assertThat(await(preparing).state()).isEqualTo("40001");
+        assertThat(succeed(one, "TABLE total")).isEqualTo("300");
+        assertThat(succeed(one, SCHEMAS)).isEqualTo("0");
+    }
+
+    private Catalog catalog() {
+        return sim.node("gateway-1").instance(Clients.class).controller().catalog();
     }
 
     /** Has the second session ask for a replacement that stays pending until it times out. */

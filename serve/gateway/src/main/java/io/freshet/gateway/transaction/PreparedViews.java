@@ -1,0 +1,118 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.statement.Statements;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Plan;
+import io.freshet.plan.Replacements;
+import io.freshet.plan.ViewDef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Has new definitions filled before their transaction commits, if that does more than replace views. The commit switches to them
+ * whether or not they are filled, so this only spares their readers a wait, and finds those that pass a limit in time.
+ */
+final class PreparedViews {
+    private static final Duration POLL_PERIOD = Duration.ofMillis(20);
+
+    private final Cluster cluster;
+    private List<ViewDef> requests = List.of();
+
+    PreparedViews(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Waits until those of the definitions are current that need nothing else of their transaction. */
+    CompletableFuture<Done> fill(Job job, Collection<ViewDef> definitions) {
+        Catalog committed = cluster.catalog();
+        List<ViewDef> possible = definitions.stream()
+                .filter(view -> canRunIn(committed, view))
+                .map(view -> view.afresh(Statements.newId(cluster.env().random())))
+                .toList();
+        List<CatalogChange> changes =
+                possible.stream().map(CatalogChange.ReplaceView::new).collect(Collectors.toCollection(ArrayList::new));
+        changes.add(new CatalogChange.PrepareViews());
+        if (ClusterVersion.spoken() < 6 || possible.isEmpty() || !accepts(committed, changes)) {
+            return Futures.done();
+        }
+        requests = possible;
+        return Definitions.changeCatalog(cluster, job, changes, null)
+                .exceptionally(failure -> {
+                    job.checkpoint();
+                    throw Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
+                            ? new SqlException(
+                                    SqlState.CANNOT_CONNECT_NOW,
+                                    "the controller did not answer, and nothing was committed")
+                            : Futures.toError(failure).toException();
+                })
+                .thenCompose(_ -> Futures.repeat(
+                        () -> areCurrent() ? Futures.stop() : Futures.againAfter(job.sleep(POLL_PERIOD))));
+    }
+
+    /** The commit has taken the drafts over. */
+    void forget() {
+        requests = List.of();
+    }
+
+    /** Gives the drafts up. Should this be lost, the controller does so later. */
+    void withdraw() {
+        if (!requests.isEmpty()) {
+            long id = requests.getFirst().id();
+            requests = List.of();
+            var _ = cluster.controller()
+                    .changeCatalog(List.of(new CatalogChange.WithdrawViews(id, ReplacedViews.BYSTANDER)))
+                    // Other requests may be unable to do without these.
+                    .exceptionallyCompose(_ -> cluster.controller()
+                            .changeCatalog(List.of(new CatalogChange.AbandonDrafts(id, ReplacedViews.BYSTANDER))));
+        }
+    }
+
+    /** Workers must not read a column that no committed catalog has: another could get its place. */
+    private static boolean canRunIn(Catalog committed, ViewDef view) {
+        return committed
+                        .viewOfRelation(view.relation())
+                        .filter(present -> !view.isPlannedAs(present))
+                        .isPresent()
+                && view.plan().find(Plan.ViewScan.class).stream()
+                        .allMatch(scan ->
+                                committed.viewOfRelation(scan.relation()).isPresent())
+                && view.plan().find(Plan.TableScan.class).stream()
+                        .allMatch(scan -> committed
+                                .table(scan.table().id())
+                                .filter(table -> table.upstream() != null || table.descendsFrom(scan.table()))
+                                .isPresent());
+    }
+
+    private static boolean accepts(Catalog committed, List<CatalogChange> changes) {
+        try {
+            var _ = committed.apply(changes);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    /** They are tied, so one stands for all. */
+    private boolean areCurrent() {
+        Replacements replacements = cluster.catalog().replacements();
+        long id = requests.getFirst().id();
+        SqlError error = replacements.ending(id).map(Replacements.Ending::error).orElse(null);
+        if (error != null) {
+            throw error.toException();
+        }
+        return replacements.requestedAt(Replacements.Stage.PREPARING).stream().noneMatch(view -> view.id() == id);
+    }
+}
