@@ -26,6 +26,9 @@ public record Frontier(List<String> sources, long[] positions) {
     /** An entry that only clients see, which names a restored cluster's history. */
     public static final String HISTORY = "freshet";
 
+    /** Another, with a digest of the role, settings and names that a subscription's rows depend on. */
+    public static final String VIEWPOINT = "freshet.viewpoint";
+
     public Frontier {
         sources = List.copyOf(sources);
         if (sources.size() != positions.length) {
@@ -122,6 +125,11 @@ public record Frontier(List<String> sources, long[] positions) {
     /** The entries of the sources that take commits. */
     public Frontier withoutTime() {
         return without(TIME);
+    }
+
+    /** Without the entries that only clients see. */
+    public Frontier withoutLabels() {
+        return without(HISTORY).without(VIEWPOINT);
     }
 
     public Frontier without(String name) {

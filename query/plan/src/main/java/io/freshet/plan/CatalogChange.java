@@ -112,6 +112,11 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(64)
     record Rename(long object, @Nullable String schema, String name) implements Step {}
 
+    /** The view {@code kept} takes this name, and the other's owner, grants, comments and indexes. The other takes all of those from it. */
+    @Tag(90)
+    @Since(6)
+    record Trade(long kept, long other, QualifiedName name) implements Step {}
+
     @Tag(65)
     record SetProperty(Property property) implements Step {}
 

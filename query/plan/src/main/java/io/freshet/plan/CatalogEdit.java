@@ -40,57 +40,63 @@ final class CatalogEdit {
         this.sinks = new SinkRules(next);
     }
 
-    void make(List<CatalogChange> changes) {
-        for (CatalogChange change : changes) {
-            switch (change) {
-                case Premise.KnowsDependents _ -> knowsDependents = true;
-                case Premise premise -> {
-                    settleRoles();
-                    premise.require(next);
-                    hasPremises = true;
-                }
-                case CatalogChange.CreateSource(PostgresSourceDef source) -> create(source);
-                case CatalogChange.AlterSource(PostgresSourceDef source) ->
-                    followed(source.id()).ifPresent(old -> {
-                        next.followed.put(old.name(), source);
-                        raiseVersion(old.id());
-                    });
-                case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
-                case CatalogChange.CreateTable(TableDef table) -> create(table);
-                case CatalogChange.AlterTable(TableDef table) -> alter(table);
-                case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
-                case CatalogChange.PassFence fence -> pass(fence);
-                case CatalogChange.FollowTables follow ->
-                    followed(follow.source()).ifPresent(source -> follow(source, follow));
-                case CatalogChange.CreateView(ViewDef view) -> create(view);
-                case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
-                case CatalogChange.Replacing step -> replace(step);
-                case CatalogChange.CreateIndex(IndexDef index) -> create(index);
-                case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
-                case CatalogChange.CreateSink(SinkDef sink) -> sinks.create(sink);
-                case CatalogChange.AlterSink(SinkDef sink) -> {
-                    sinks.alter(sink);
-                    raiseVersion(sink.id());
-                }
-                case CatalogChange.DropSink(long id) -> next.sinks.remove(id);
-                case CatalogChange.CreateSchema(SchemaDef schema) -> {
-                    next.requireNoSchema(schema.name());
-                    next.add(schema);
-                }
-                case CatalogChange.DropSchema(long id) -> next.object(id).ifPresent(this::dropSchema);
-                case CatalogChange.DefineInlined(InlinedDef definition) -> define(definition);
-                case CatalogChange.DropInlined(long id) -> next.inlined(id).ifPresent(this::drop);
-                case CatalogChange.Rename rename -> renaming.make(rename);
-                case CatalogChange.SetProperty(Property property) -> next.set(property);
-                case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
-                case CatalogChange.ChangeRole(RoleChange role) -> {
-                    roleChanges.add(role);
-                    if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
-                        revoke(id, revocation);
-                    }
+    private void make(CatalogChange change) {
+        switch (change) {
+            case Premise.KnowsDependents _ -> knowsDependents = true;
+            case Premise premise -> {
+                settleRoles();
+                premise.require(next);
+                hasPremises = true;
+            }
+            case CatalogChange.CreateSource(PostgresSourceDef source) -> create(source);
+            case CatalogChange.AlterSource(PostgresSourceDef source) ->
+                followed(source.id()).ifPresent(old -> {
+                    next.followed.put(old.name(), source);
+                    raiseVersion(old.id());
+                });
+            case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
+            case CatalogChange.CreateTable(TableDef table) -> create(table);
+            case CatalogChange.AlterTable(TableDef table) -> alter(table);
+            case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+            case CatalogChange.PassFence fence -> pass(fence);
+            case CatalogChange.FollowTables follow ->
+                followed(follow.source()).ifPresent(source -> follow(source, follow));
+            case CatalogChange.CreateView(ViewDef view) -> create(view);
+            case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
+            case CatalogChange.Replacing step -> replace(step);
+            case CatalogChange.CreateIndex(IndexDef index) -> create(index);
+            case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
+            case CatalogChange.CreateSink(SinkDef sink) -> sinks.create(sink);
+            case CatalogChange.AlterSink(SinkDef sink) -> {
+                sinks.alter(sink);
+                raiseVersion(sink.id());
+            }
+            case CatalogChange.DropSink(long id) -> next.sinks.remove(id);
+            case CatalogChange.CreateSchema(SchemaDef schema) -> {
+                next.requireNoSchema(schema.name());
+                next.add(schema);
+            }
+            case CatalogChange.DropSchema(long id) -> next.object(id).ifPresent(this::dropSchema);
+            case CatalogChange.DefineInlined(InlinedDef definition) -> define(definition);
+            case CatalogChange.DropInlined(long id) -> next.inlined(id).ifPresent(this::drop);
+            case CatalogChange.Rename rename -> renaming.make(rename);
+            case CatalogChange.Trade trade -> {
+                settleRoles();
+                new Twins(next).steps(trade).forEach(this::make);
+            }
+            case CatalogChange.SetProperty(Property property) -> next.set(property);
+            case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
+            case CatalogChange.ChangeRole(RoleChange role) -> {
+                roleChanges.add(role);
+                if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
+                    revoke(id, revocation);
                 }
             }
         }
+    }
+
+    void make(List<CatalogChange> changes) {
+        changes.forEach(this::make);
         renaming.settle();
         next.replacements.settle(next.version());
         if (switchesAtOnce) {

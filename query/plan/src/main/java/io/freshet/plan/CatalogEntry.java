@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleDef;
 
@@ -65,6 +66,9 @@ public sealed interface CatalogEntry
         FORMER_NAMES,
         @Tag(22)
         SPARED,
+        @Tag(23)
+        @Since(6)
+        TRADED,
         @Tag(40)
         FROZEN,
         @Tag(50)

@@ -1,7 +1,6 @@
 package io.freshet.plan;
 
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 
 /** Follows what uses what, through present and coming definitions. */
@@ -10,7 +9,12 @@ public final class Dependents {
 
     /** The views and functions that use a view, at any depth. */
     public static Set<Long> of(long relation, Catalog catalog) {
-        Set<Long> found = new LinkedHashSet<>(List.of(relation));
+        return of(Set.of(relation), catalog);
+    }
+
+    /** Those that use any of these, apart from these. */
+    static Set<Long> of(Set<Long> relations, Catalog catalog) {
+        Set<Long> found = new LinkedHashSet<>(relations);
         for (int known = 0; known < found.size(); ) {
             known = found.size();
             catalog.definitions()
@@ -21,7 +25,18 @@ public final class Dependents {
                     .filter(each -> each.query().inputs().anyMatch(found::contains))
                     .forEach(each -> found.add(each.id()));
         }
-        found.remove(relation);
+        found.removeAll(relations);
+        return found;
+    }
+
+    /** The same, and the sinks of the view and of those. */
+    static Set<Long> withSinks(long relation, Catalog catalog) {
+        Set<Long> found = of(relation, catalog);
+        for (SinkDef sink : catalog.sinks()) {
+            if (sink.relation() == relation || found.contains(sink.relation())) {
+                found.add(sink.id());
+            }
+        }
         return found;
     }
 }

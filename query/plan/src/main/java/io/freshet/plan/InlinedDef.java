@@ -21,13 +21,14 @@ public sealed interface InlinedDef {
     /** Whether what it reads is read with its user's rights, and not with its owner's. */
     boolean asInvoker();
 
-    /** Whether they have the same query, with the same meanings and results. */
+    /** Whether a definition that has just been written has this one's query, with the same meanings and results. */
     default boolean isWrittenAs(InlinedDef other) {
         InlinedQuery own = query();
         InlinedQuery its = other.query();
         return columns().equals(other.columns())
                 && asInvoker() == other.asInvoker()
                 && own.sql().equals(its.sql())
+                && !its.wording().mayFixTime()
                 && own.references().equals(its.references())
                 && own.wording().mentions().equals(its.wording().mentions())
                 && Objects.equals(own.timeZone(), its.timeZone());

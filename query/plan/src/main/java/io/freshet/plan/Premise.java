@@ -1,7 +1,9 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Need;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,8 @@ public sealed interface Premise extends CatalogChange
                 Premise.KnowsDependents,
                 Premise.Allowed,
                 Premise.Owns,
+                Premise.HasProperty,
+                Premise.HasNoDependents,
                 EarlierCatalog.Guard {
     boolean holdsIn(Catalog catalog);
 
@@ -153,6 +157,39 @@ public sealed interface Premise extends CatalogChange
         @Override
         public String subject() {
             return "what the role owns";
+        }
+    }
+
+    /** The catalog has this property under the key, or with null none. */
+    @Tag(91)
+    @Since(6)
+    record HasProperty(CatalogEntry.Key key, @Nullable Property property) implements Premise {
+        static HasProperty of(Property property) {
+            return new HasProperty(property.key(), property);
+        }
+
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return Objects.equals(catalog.properties.get(key), property);
+        }
+
+        @Override
+        public String subject() {
+            return "a view that was swapped";
+        }
+    }
+
+    @Tag(92)
+    @Since(6)
+    record HasNoDependents(long view) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return Dependents.withSinks(view, catalog).isEmpty();
+        }
+
+        @Override
+        public String subject() {
+            return "what depends on a view that is swapped";
         }
     }
 }

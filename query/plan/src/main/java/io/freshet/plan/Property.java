@@ -1,6 +1,7 @@
 package io.freshet.plan;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Privilege;
 import org.jspecify.annotations.Nullable;
@@ -126,12 +127,35 @@ public sealed interface Property extends CatalogEntry {
         }
     }
 
-    /** It depends on a view that was swapped for this {@link Twins twin}, so PostgreSQL would drop it with the twin. */
+    /**
+     * A {@code CASCADE} would have dropped it in PostgreSQL, and no statement has named it since. See {@link Trades}.
+     *
+     * @param twin 0. Before version 6 it named a view whose drop, of whatever kind, was taken for that cascade. Such marks count for nothing.
+     */
     @Tag(28)
     record Spared(long object, long twin) implements Property {
+        static Spared of(long object) {
+            return new Spared(object, 0);
+        }
+
         @Override
         public Key key() {
             return new Key(Kind.SPARED, object);
+        }
+    }
+
+    /** A view has kept its name in place of a twin, and the two may yet trade back. See {@link Trades}. */
+    @Tag(90)
+    @Since(6)
+    record Traded(long object, long twin) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.TRADED, object);
+        }
+
+        @Override
+        public boolean belongsIn(Catalog catalog) {
+            return catalog.has(object) && catalog.has(twin);
         }
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rights {
     private final Catalog catalog;
 
-    /** The views whose owners may no longer read all that they are made of. */
+    /** The views whose owners may no longer read all that they are made of, and those that are made of such views. */
     private volatile @Nullable Set<Long> withheld;
 
     Rights(Catalog catalog) {
@@ -73,6 +73,11 @@ public final class Rights {
         }
     }
 
+    /** The same, for the owner of a plain view that has this need. */
+    public void checkInput(long owner, Need need) {
+        check(owner, new Need(need.privilege(), new Trades(catalog).statedInput(catalog.relationOf(need.object()))));
+    }
+
     private SqlException denied(long object, @Nullable String detail) {
         return new SqlError(
                         SqlState.INSUFFICIENT_PRIVILEGE,
@@ -117,11 +122,14 @@ public final class Rights {
             known = new HashSet<>();
             for (ViewDef view : catalog.views()) {
                 long owner = ownerOf(view.relation());
-                if (!catalog.roles().isSuperuser(owner)
-                        && !mayReadAll(owner, owner, view.words(), view.meanings(), known, new HashSet<>())) {
+                if (!(catalog.roles().isSuperuser(owner)
+                                && view.words().editions().isEmpty())
+                        && !mayReadAll(owner, owner, view.words(), view.meanings(), new HashSet<>())) {
                     known.add(view.relation());
                 }
             }
+            // Whoever owns them, since they would pass its rows on.
+            known.addAll(Dependents.of(known, catalog));
             withheld = known;
         }
         return known;
@@ -132,18 +140,12 @@ public final class Rights {
      * @param visited each inlined query that has been looked into, with the role that reads for it
      */
     private boolean mayReadAll(
-            long caller,
-            long role,
-            Wording wording,
-            List<Reference> references,
-            Set<Long> hidden,
-            Set<List<Long>> visited) {
+            long caller, long role, Wording wording, List<Reference> references, Set<List<Long>> visited) {
         return references.stream()
                         .filter(input -> (wording.mentions().isEmpty() || wording.names(input))
                                 && catalog.hasRelation(input.relation()))
-                        .allMatch(input -> catalog.roles().isSuperuser(role)
-                                || (allows(role, Privilege.SELECT, input.relation())
-                                        && !hidden.contains(input.relation())))
+                        .allMatch(input ->
+                                allows(role, Privilege.SELECT, new Trades(catalog).statedInput(input.relation())))
                 && wording.inlined().flatMap(id -> catalog.inlined(id).stream()).allMatch(inner -> {
                     long reader = inner.asInvoker() ? caller : ownerOf(inner.id());
                     return !visited.add(List.of(inner.id(), reader))
@@ -152,7 +154,6 @@ public final class Rights {
                                     reader,
                                     inner.query().wording(),
                                     inner.query().references(),
-                                    hidden,
                                     visited);
                 });
     }

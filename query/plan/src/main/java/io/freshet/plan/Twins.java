@@ -1,8 +1,10 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Tools such as dbt rebuild a view by making it under another name, swapping the names, and dropping the old one with all that depends
  * on it. If the new one is defined just as the old, the two trade places instead: the old one keeps the name, with its rows, readers and
- * dependents, and takes the new one's owner, grants, comments and indexes.
+ * dependents, and takes the new one's owner, grants, comments and indexes. {@link Trades} says how long that lasts.
  */
 public final class Twins {
     private final Catalog catalog;
@@ -21,19 +23,61 @@ public final class Twins {
     }
 
     /**
-     * The changes to make in place of a renaming, if it gives a view's name to a twin that the transaction has made.
+     * The changes to make in place of a renaming, if it gives a twin the name that the transaction has taken from a view.
      *
      * @param committed the catalog without the transaction's changes
      */
     public Optional<List<CatalogChange>> insteadOf(CatalogChange.Rename rename, Catalog committed) {
-        if (rename.schema() == null || committed.has(rename.object())) {
+        if (rename.schema() == null) {
             return Optional.empty();
         }
         QualifiedName name = new QualifiedName(rename.schema(), rename.name());
+        long made = rename.object();
         return committed
                 .relationNamed(name)
-                .filter(old -> catalog.relationNamed(name).isEmpty() && canStandFor(old, rename.object()))
-                .map(old -> trade(old, rename.object(), name));
+                .filter(old -> old != made && catalog.relationNamed(name).isEmpty() && canStandFor(old, made))
+                .flatMap(old -> ClusterVersion.spoken() >= Trades.SINCE_VERSION
+                        ? openTrade(new CatalogChange.Trade(old, made, name))
+                        : finalTrade(new CatalogChange.Trade(old, made, name), committed));
+    }
+
+    private Optional<List<CatalogChange>> openTrade(CatalogChange.Trade trade) {
+        Trades trades = new Trades(catalog);
+        Property.Traded traded = new Property.Traded(trade.kept(), trade.other());
+        Property.Traded earlier = trades.keeping(trade.kept()).orElse(null);
+        if (trades.open()
+                .anyMatch(each -> !each.equals(earlier)
+                        && (each.twin() == trade.kept()
+                                || each.twin() == trade.other()
+                                || each.object() == trade.other()))) {
+            return Optional.empty();
+        }
+        List<CatalogChange> changes = new ArrayList<>(List.of(
+                Premise.AtVersion.of(trade.kept(), trade.name().toString(), catalog),
+                Premise.AtVersion.of(trade.other(), trade.name().toString(), catalog),
+                new Premise.HasNoDependents(trade.other()),
+                new Premise.HasProperty(traded.key(), earlier),
+                trade));
+        // After an earlier trade the dependents are still that twin's, and if this is that twin they are where they
+        // belong.
+        if (earlier == null) {
+            changes.add(new CatalogChange.SetProperty(traded));
+        } else if (earlier.equals(traded)) {
+            changes.add(new CatalogChange.UnsetProperty(traded.key()));
+        }
+        return Optional.of(changes);
+    }
+
+    /** Until the cluster can record a trade, it makes only those that never have to be undone. */
+    private Optional<List<CatalogChange>> finalTrade(CatalogChange.Trade trade, Catalog committed) {
+        return committed.has(trade.other())
+                        || !Dependents.withSinks(trade.kept(), catalog).isEmpty()
+                ? Optional.empty()
+                : Optional.of(Stream.concat(
+                                Stream.of(Premise.AtVersion.of(
+                                        trade.kept(), trade.name().toString(), catalog)),
+                                steps(trade).stream())
+                        .toList());
     }
 
     /** Whether nothing would be lost if one view took the place of another. */
@@ -42,7 +86,7 @@ public final class Twins {
                         || catalog.viewOfRelation(made)
                                 .filter(view -> isAlike(old, view))
                                 .isPresent())
-                && Dependents.of(made, catalog).isEmpty();
+                && Dependents.withSinks(made, catalog).isEmpty();
     }
 
     public boolean isAlike(long old, InlinedDef made) {
@@ -55,16 +99,11 @@ public final class Twins {
         ViewDef view = catalog.viewOfRelation(old).orElse(null);
         return view != null
                 && view.meansTheSameAs(made)
-                && view.words().equals(made.words())
+                && (view.isPlannedAs(made) || !made.words().mayFixTime())
+                && view.words().mentions().equals(made.words().mentions())
                 && Objects.equals(view.timeZone(), made.timeZone())
                 && Stream.of(view, made)
                         .allMatch(each -> catalog.replacements().draftOf(each).isEmpty());
-    }
-
-    /** Whether PostgreSQL would have dropped it, so that whoever made that happen takes its name to be free. */
-    public boolean isSpared(long object) {
-        return catalog.property(CatalogEntry.Kind.SPARED, object, "") instanceof Property.Spared spared
-                && !catalog.has(spared.twin());
     }
 
     /** Leaves a view with no more than its definition. */
@@ -72,7 +111,6 @@ public final class Twins {
         return Stream.<Stream<CatalogChange>>of(
                         indexesOf(view).map(index -> new CatalogChange.DropIndex(index.id())),
                         propertiesOf(view).map(each -> new CatalogChange.UnsetProperty(each.key())),
-                        Stream.of(new CatalogChange.UnsetProperty(new Property.Spared(view, 0).key())),
                         granteesOf(view).map(role -> privileges(role, view, Privilege.ON_RELATIONS, false)))
                 .flatMap(changes -> changes);
     }
@@ -93,19 +131,27 @@ public final class Twins {
                 .flatMap(changes -> changes);
     }
 
-    private List<CatalogChange> trade(long old, long made, QualifiedName name) {
-        QualifiedName aside = catalog.object(old).orElseThrow().qualifiedName();
+    /** They are worked out at the commit, so that they pass on what others have granted or revoked meanwhile. */
+    List<CatalogChange> steps(CatalogChange.Trade trade) {
+        long kept = trade.kept();
+        long other = trade.other();
+        QualifiedName aside = catalog.object(kept)
+                .filter(_ -> catalog.has(other))
+                .orElseThrow(() -> CatalogEdit.changedMeanwhile(trade.name().toString()))
+                .qualifiedName();
         return Stream.<Stream<CatalogChange>>of(
-                        Stream.of(Premise.AtVersion.of(old, name.toString(), catalog)),
-                        strip(old),
-                        strip(made),
+                        strip(kept),
+                        strip(other),
                         Stream.of(
-                                new CatalogChange.Rename(old, name.schema(), name.name()),
-                                new CatalogChange.Rename(made, aside.schema(), aside.name())),
-                        pass(made, old),
-                        pass(old, made),
-                        Dependents.of(old, catalog).stream()
-                                .map(id -> new CatalogChange.SetProperty(new Property.Spared(id, made))))
+                                // No statement can write this name.
+                                new CatalogChange.Rename(other, aside.schema(), ""),
+                                new CatalogChange.Rename(
+                                        kept,
+                                        trade.name().schema(),
+                                        trade.name().name()),
+                                new CatalogChange.Rename(other, aside.schema(), aside.name())),
+                        pass(other, kept),
+                        pass(kept, other))
                 .flatMap(changes -> changes)
                 .toList();
     }

@@ -48,6 +48,18 @@ public final class HostedCalls {
                 type);
     }
 
+    /** The function that such a call asks for. */
+    public static String functionOf(Expr.Call call) {
+        return ((Expr.Literal) call.children().get(1)).value().text();
+    }
+
+    /** Whether an expression can be computed only in this process. */
+    public static boolean occurIn(Expr expression) {
+        return Exprs.anyMatch(
+                expression,
+                part -> part instanceof Expr.Call call && call.name().equals(NAME));
+    }
+
     static void define(Library library) {
         library.takingNulls(
                 NAME + "(int8, any...) text",

@@ -81,6 +81,15 @@ public final class EarlierZones {
         return !ALL.isEmpty() && version <= ALL.getLast().lastVersion();
     }
 
+    /** The last version before this one that had any zone otherwise than its successor, or 0. */
+    public static int lastChangeBefore(int version) {
+        return ALL.stream()
+                .mapToInt(Zone::lastVersion)
+                .filter(last -> last < version)
+                .max()
+                .orElse(0);
+    }
+
     /** Whether a later version has a zone that this one lacks. */
     public static boolean areAddedAfter(int version) {
         return ALL.stream().anyMatch(zone -> version <= zone.lastVersion() && !zone.existed());

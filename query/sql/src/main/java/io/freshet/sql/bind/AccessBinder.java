@@ -58,8 +58,7 @@ final class AccessBinder {
         List<CatalogChange> bound = Stream.concat(
                         changes.stream().map(CatalogChange.ChangeRole::new), defaults.stream())
                 .toList();
-        catalog.apply(bound);
-        return context.define(tag, bound, notices);
+        return new DefinitionBinder(context).define(tag, bound, notices);
     }
 
     private String create(Access.CreateRole create) {

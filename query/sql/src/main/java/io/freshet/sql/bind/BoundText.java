@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The text that is being bound: a statement's own, or that of a function in it. It collects what its names mean. */
@@ -54,6 +55,14 @@ final class BoundText {
                 List.copyOf(inlining.editions),
                 renamesColumns,
                 (fixesTime && ClusterVersion.spoken() >= 6) ? true : null);
+    }
+
+    /** The ids of the functions that it calls itself. */
+    List<Long> functions() {
+        return mentions.values().stream()
+                .filter(mention -> mention.use() == Wording.Use.CALL)
+                .flatMap(mention -> Stream.ofNullable(mention.inlined()))
+                .toList();
     }
 
     /** The relations that it names itself, with the columns that its plan needs. */

@@ -21,6 +21,7 @@ import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Query;
@@ -29,6 +30,7 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -167,7 +169,7 @@ final class DefinitionBinder {
         if (create.ifNotExists()
                 && spared.isEmpty()
                 && lookup.relation(view.qualifiedName()).isPresent()) {
-            return skip(tag, "relation \"" + view.name() + "\" already exists");
+            return define(tag, List.of(), List.of("relation \"" + view.name() + "\" already exists, skipping"));
         }
         if (view.relation() == view.id()) {
             List<CatalogChange> creation = lookup.creation(
@@ -273,13 +275,31 @@ final class DefinitionBinder {
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
+        Trades trades = new Trades(catalog);
+        List<Premise> premises = List.copyOf(context.premises);
+        List<CatalogChange> first = trades.before(premises, changes);
+        if (!first.isEmpty()) {
+            return Bound.Define.preliminary(tag, first);
+        }
         // A statement over such a view waits for the change, and is then bound again.
         if (changes.stream()
                 .flatMap(change -> change.inputsIn(catalog))
                 .noneMatch(catalog.replacements()::isAboutToChange)) {
             catalog.apply(changes);
         }
-        return context.define(tag, changes, notices);
+        List<CatalogChange> all = new ArrayList<>(changes);
+        for (CatalogChange change : trades.beside(premises, changes)) {
+            if (change instanceof Premise premise) {
+                context.premises.add(premise);
+            } else {
+                all.add(change);
+            }
+        }
+        List<String> spared = Lists.map(
+                trades.sparedBy(changes),
+                id -> catalog.object(id).orElseThrow()
+                        + " is kept, since an identical view has taken the place of its input");
+        return context.define(tag, all, Lists.concat(notices, spared));
     }
 
     static Bound skip(String tag, String reason) {

@@ -224,7 +224,7 @@ final class InlinedBinder {
     private List<CatalogChange> replacement(InlinedDef next) {
         InlinedDef present = catalog.inlined(next.id()).orElseThrow();
         InlinedQuery old = present.query();
-        if (next.with(next.name(), old).equals(present) && next.isWrittenAs(present)) {
+        if (next.with(next.name(), old).equals(present) && present.isWrittenAs(next)) {
             return List.of();
         }
         CatalogChange change = new CatalogChange.DefineInlined(next);

@@ -8,6 +8,8 @@ import io.freshet.expr.Serial;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Query;
@@ -139,6 +141,9 @@ final class InsertBinder {
                 && !clause.assignments().isEmpty()) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+        }
+        if (constraint != null || !clause.columns().isEmpty()) {
+            context.needs.add(new Need(Privilege.SELECT, table.id()));
         }
         Set<Integer> named = Set.copyOf(Lists.map(clause.columns(), name -> Relations.column(table, name)));
         if (!named.isEmpty() && !named.equals(Set.copyOf(table.primaryKey()))) {

@@ -7,6 +7,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ObjectKind;
+import io.freshet.plan.Premise;
 import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.SchemaDef;
@@ -202,7 +203,7 @@ final class ObjectBinder {
                 throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change the schema of " + object);
             case ObjectStatement.Move(String schema) ->
                 schema.equals(object.schema()) ? List.of() : rename(object, schema, object.name());
-            case ObjectStatement.SetOwner(String role) -> handOver(object, names.ownRole(role));
+            case ObjectStatement.SetOwner(String role) -> giveTo(object, names.ownRole(role));
             case ObjectStatement.Configure configure -> configure(object.id(), configure.name(), configure.value());
         };
         return definitions.define(tag, changes, List.of());
@@ -224,6 +225,21 @@ final class ObjectBinder {
                         .map(old -> old.giveWay(object, rename))
                         .orElse(List.of(rename))
                 : List.of(rename);
+    }
+
+    /** As in PostgreSQL, nobody gets an object in this way who could not have made it, unless a superuser says so. */
+    private List<CatalogChange> giveTo(CatalogObject object, long heir) {
+        List<CatalogChange> changes = handOver(object, heir);
+        if (!changes.isEmpty() && !catalog.roles().isSuperuser(context.environment.role())) {
+            if (object.schema() == null) {
+                names.require(new Need(Privilege.CREATE, CatalogObject.DATABASE.id()));
+            } else {
+                Need need = new Need(Privilege.CREATE, names.schema(object.schema()));
+                catalog.rights().check(heir, need);
+                context.premises.add(new Premise.Allowed(heir, need));
+            }
+        }
+        return changes;
     }
 
     private List<CatalogChange> handOver(CatalogObject object, long heir) {

@@ -138,7 +138,7 @@ final class PlainViews {
                             .forEach(
                                     view.asInvoker()
                                             ? needs::add
-                                            : need -> catalog.rights().check(role, need));
+                                            : need -> catalog.rights().checkInput(role, need));
                     List<Field> fields = Field.rename(
                             rows.names().fields(),
                             Lists.map(view.columns(), ColumnDef::name),

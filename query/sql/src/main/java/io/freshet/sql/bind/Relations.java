@@ -16,6 +16,8 @@ import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
+import io.freshet.plan.access.Need;
+import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.Effect;
 import io.freshet.sql.rel.Lists;
@@ -81,6 +83,8 @@ final class Relations {
                     : new Names(context).relation(full).orElse(null);
             if (found != null) {
                 context.text.mention(name, use, full, found.kind() == ObjectKind.VIEW ? found.id() : null);
+                // The plan may turn out not to scan it, and may be kept for other roles.
+                context.needs.add(new Need(Privilege.SELECT, found.id()));
                 return scan(permitted(found), only);
             }
         }

@@ -7,6 +7,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SinkDef;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.bound.Bound;
@@ -54,6 +55,10 @@ final class SinkBinder {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, taken);
         }
         ViewDef view = new Relations(context).view(create.view());
+        List<CatalogChange> first = new Trades(catalog).beforeBuilding(List.copyOf(context.premises));
+        if (!first.isEmpty()) {
+            return Bound.Define.preliminary(statement.tag(), first);
+        }
         context.readDefinition(view.relation(), "materialized view " + view.name());
         Relations.requireDistinct(create.key());
         if (create.key().size() > MAX_KEY_COLUMNS) {

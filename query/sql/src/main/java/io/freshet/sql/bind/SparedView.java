@@ -4,7 +4,9 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.InlinedDef;
+import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Trades;
 import io.freshet.plan.Twins;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
@@ -13,7 +15,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A view that is still there only because an input of it was swapped for a {@link Twins twin}. Tools take it for dropped, so it
+ * A view that a {@code CASCADE} has {@link Trades spared}, because its input had been swapped for a {@link Twins twin}. Tools take it for dropped, so it
  * gives way to whatever its owner gives its name. If that is the same view again, it stays.
  */
 final class SparedView {
@@ -21,21 +23,22 @@ final class SparedView {
     private final Twins twins;
     private final CatalogObject view;
 
-    private SparedView(Context context, Twins twins, CatalogObject view) {
+    private SparedView(Context context, CatalogObject view, List<Premise> spared) {
         this.context = context;
-        this.twins = twins;
+        this.twins = new Twins(context.catalog());
         this.view = view;
         new Names(context).requireOwner(view);
         context.readDefinition(view.id(), view.toString());
+        context.premises.addAll(spared);
+        context.premises.add(new Premise.NameMeans(view.qualifiedName(), view.id()));
     }
 
     static Optional<SparedView> named(QualifiedName name, Context context) {
         Catalog catalog = context.catalog();
-        Twins twins = new Twins(catalog);
         return catalog.relationNamed(name)
-                .filter(id -> twins.isSpared(id) && catalog.rights().owns(context.environment.role(), id))
+                .filter(id -> catalog.rights().owns(context.environment.role(), id))
                 .flatMap(catalog::object)
-                .map(view -> new SparedView(context, twins, view));
+                .flatMap(view -> new Trades(catalog).spared(view.id()).map(why -> new SparedView(context, view, why)));
     }
 
     List<CatalogChange> giveWay(ViewDef made, List<CatalogChange> creation) {

@@ -10,6 +10,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.SetFunctions;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
 import io.freshet.plan.ObjectKind;
@@ -137,11 +138,38 @@ public final class StatementBinder {
         return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
     }
 
+    /** A literal may have been read in the session's zone and folded away, so only binding it in UTC shows whether the zone matters. */
     private Bound.Subscribe subscribe(Statement.Subscribe subscribe) {
+        Bound.Subscribe bound = subscription(subscribe);
+        Environment environment = context.environment;
+        if (environment.zone() == null && environment.literalZone() == null) {
+            return bound;
+        }
+        List<SqlType> types = context.resolver.parameterTypes();
+        boolean readsZone;
+        try {
+            Bound.Subscribe inUtc = Context.bind(
+                    environment.inZone(null),
+                    types,
+                    types.size(),
+                    other -> new StatementBinder(other).subscription(subscribe));
+            readsZone = !withoutColumns(inUtc.computed()).equals(withoutColumns(bound.computed()));
+        } catch (SqlException _) {
+            readsZone = true;
+        }
+        return new Bound.Subscribe(
+                bound.view(), bound.filter(), bound.after(), bound.shown(), bound.meanings(), readsZone);
+    }
+
+    /** A column that is only passed on has the same values in any zone. */
+    private static List<Expr> withoutColumns(List<Expr> computed) {
+        return computed.stream().filter(each -> !(each instanceof Expr.Column)).toList();
+    }
+
+    private Bound.Subscribe subscription(Statement.Subscribe subscribe) {
         Relations relations = new Relations(context);
-        ViewDef view = relations.relation(subscribe.view()).kind() == ObjectKind.VIEW
-                ? null
-                : relations.view(subscribe.view());
+        CatalogObject named = relations.relation(subscribe.view());
+        ViewDef view = named.kind() == ObjectKind.VIEW ? null : relations.view(subscribe.view());
         Input input =
                 view == null ? relations.scan(subscribe.view(), false, Wording.Use.RELATION) : relations.scan(view);
         Scope scope = Scope.root(Clause.WHERE);
@@ -158,8 +186,14 @@ public final class StatementBinder {
         }
         List<Expr.Column> row = input.rel().columns();
         Expr condition = Exprs.replaceColumns(filter, c -> new Expr.Column(row.indexOf(c), c.type()));
+        // The catalog remembers when a full name passes from view to view. It can't know a session's search path, or
+        // which overload fits.
+        List<Long> meanings = new ArrayList<>(context.text.functions());
+        if (subscribe.view().schema() == null && !Catalog.PUBLIC.equals(named.schema())) {
+            meanings.add(named.id());
+        }
         if (view != null) {
-            return new Bound.Subscribe(view, condition, after, null);
+            return new Bound.Subscribe(view, condition, after, null, meanings, false);
         }
         FilteredScan rows = FilteredScan.of(input.rel()
                         .keep(row.subList(0, input.names().fields().size()))
@@ -179,7 +213,9 @@ public final class StatementBinder {
                 context.catalog().view(scan.viewId()).orElseThrow(),
                 rows.filter(),
                 after,
-                new Bound.Shown(Lists.map(input.names().fields(), Field::toColumn), rows));
+                new Bound.Shown(Lists.map(input.names().fields(), Field::toColumn), rows),
+                meanings,
+                false);
     }
 
     private Bound truncate(List<Name> names) {

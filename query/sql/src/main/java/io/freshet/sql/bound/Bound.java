@@ -44,12 +44,23 @@ public sealed interface Bound {
      * @param filter a condition on the view's row; the literal TRUE for none. See {@link io.freshet.plan.RowFilter}.
      * @param after a text that reads no column: the frontier to resume from
      * @param shown null unless it is to a plain view
+     * @param meanings the ids of what its names were found to mean, where another session or a later one may find others
+     * @param readsZone whether it would have other rows in UTC
      */
     record Subscribe(
             ViewDef view,
             Expr filter,
             @Nullable Expr after,
-            @Nullable Shown shown) implements Rows {
+            @Nullable Shown shown,
+            List<Long> meanings,
+            boolean readsZone)
+            implements Rows {
+        /** The filter, and the results of a plain view. */
+        public List<Expr> computed() {
+            return Stream.concat(Stream.of(filter), shown == null ? Stream.empty() : shown.rows.outputs().stream())
+                    .toList();
+        }
+
         /** Those of the rows that the client gets. */
         public List<ColumnDef> rowColumns() {
             return shown == null ? view.columns() : shown.columns;
@@ -117,8 +128,24 @@ public sealed interface Bound {
             List<String> notices,
             List<TableDef> namedTables,
             List<TypeDetail.Enumeration> namedEnums,
-            List<Premise> premises)
+            List<Premise> premises,
+            boolean isPreliminary)
             implements Bound {
+        public Define(
+                String tag,
+                List<CatalogChange> changes,
+                List<String> notices,
+                List<TableDef> namedTables,
+                List<TypeDetail.Enumeration> namedEnums,
+                List<Premise> premises) {
+            this(tag, changes, notices, namedTables, namedEnums, premises, false);
+        }
+
+        /** Not the statement's own changes, but those after which it is to be bound again. */
+        public static Define preliminary(String tag, List<CatalogChange> changes) {
+            return new Define(tag, changes, List.of(), List.of(), List.of(), List.of(), true);
+        }
+
         /** What its transaction commits. */
         public List<CatalogChange> guarded() {
             return changes.isEmpty()

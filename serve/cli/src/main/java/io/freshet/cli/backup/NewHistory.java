@@ -17,6 +17,7 @@ import io.freshet.plan.Padding;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Trades;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Blueprint;
@@ -209,7 +210,7 @@ public final class NewHistory {
     }
 
     private List<CatalogChange> definitions(ClusterConfig config) {
-        Catalog catalog = Catalog.of(manifest.catalog()).switched();
+        Catalog catalog = new Trades(Catalog.of(manifest.catalog()).switched()).asStated();
         List<CatalogChange> changes = new ArrayList<>();
         // A PostgreSQL source has no rows in the backup, and starts with a new snapshot once all else is defined.
         List<PostgresSourceDef> followed = catalog.followed().stream()

@@ -9,6 +9,7 @@ import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Trades;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
@@ -37,6 +38,9 @@ public final class Image {
     /** The latest first. */
     private static final Deque<SoftReference<@Nullable Image>> KEPT = new ArrayDeque<>();
 
+    /** The catalog that it was asked for. */
+    private final Catalog origin;
+
     final Catalog catalog;
     final long role;
     final Oids oids;
@@ -52,8 +56,9 @@ public final class Image {
     private final Map<Long, Relation.Indexed> indexes = new LinkedHashMap<>();
     private final Map<Object, Object> computed = new ConcurrentHashMap<>();
 
-    private Image(Catalog catalog, long role) {
-        this.catalog = catalog;
+    private Image(Catalog origin, long role) {
+        this.origin = origin;
+        this.catalog = new Trades(origin).asStated();
         this.role = role;
         this.oids = new Oids(catalog);
     }
@@ -72,7 +77,7 @@ public final class Image {
         synchronized (KEPT) {
             return KEPT.stream()
                     .flatMap(kept -> Stream.ofNullable(kept.get()))
-                    .filter(image -> image.catalog == catalog && image.role == role)
+                    .filter(image -> image.origin == catalog && image.role == role)
                     .findAny();
         }
     }

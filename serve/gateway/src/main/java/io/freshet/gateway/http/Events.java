@@ -31,7 +31,7 @@ final class Events implements UpdateFormat {
     Events(Feed feed) {
         this.feed = feed;
         this.rows = new JsonRows(feed.columns());
-        this.key = feed.columns().equals(feed.view().columns()) ? CONTENT_TYPE : feed.columns();
+        this.key = feed.keyOf(feed.columns().equals(feed.view().columns()) ? CONTENT_TYPE : feed.columns());
     }
 
     /** The frontier that an event's id stands for, or null for no id. */

@@ -94,7 +94,7 @@ record ViewRequest(
                                     exchange,
                                     catalog,
                                     rows.view(),
-                                    Terms.of(planned, rows, bindings),
+                                    Terms.of(planned, rows, bindings, login.roleIn(catalog), Catalog.DEFAULT_PATH),
                                     condition -> Constants.fixViewFilter(
                                             scan.where(condition).filter(), bindings));
                         })));

@@ -99,7 +99,8 @@ final class ViewRoutes {
 
     private StringBuilder describe(Contents contents, User user) {
         Moment moment = contents.rows.moment();
-        StringBuilder text = Json.open(cluster.history().shown(moment.frontier()), new StringBuilder());
+        StringBuilder text = Json.open(
+                contents.terms.viewpoint().shown(cluster.history().shown(moment.frontier())), new StringBuilder());
         text.append(",\"lag_ms\":").append(cluster.controller().lagMillis(moment));
         Lag.ifStalled(cluster, user, contents.view, moment)
                 .ifPresent(lag -> JsonText.appendString(lag.waitingFor(), text.append(",\"waiting_for\":")));
@@ -115,7 +116,7 @@ final class ViewRoutes {
                                     SubscriptionRequest subscription = new SubscriptionRequest(
                                             request.view(),
                                             request.filter(),
-                                            cluster.history().resumed(request.after()),
+                                            request.terms().resumed(request.after(), cluster),
                                             cluster.atLeast(
                                                     request.terms().premises(),
                                                     cluster.minFrontier(request.settings())),

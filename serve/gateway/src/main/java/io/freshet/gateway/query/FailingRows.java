@@ -34,6 +34,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,10 @@ public final class FailingRows {
 
     private static final String SEARCHING =
             "The rows that the view fails on are being searched for. Read it again to see them.";
+
+    /** Errors whose messages have no value of a row. */
+    private static final Set<SqlState> QUOTING_NOTHING = Set.of(
+            SqlState.DIVISION_BY_ZERO, SqlState.CARDINALITY_VIOLATION, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
 
     private final Cluster cluster;
     private final Map<Subject, Search> searches = new HashMap<>();
@@ -71,10 +76,11 @@ public final class FailingRows {
                     || !ErrorRows.DETAIL.equals(refusal.error().detail())) {
                 return CompletableFuture.failedFuture(failure);
             }
-            if (!concealed(refusal, user, views).equals(refusal)) {
-                throw concealed(refusal, user, views);
-            }
+            SqlException shown = concealed(refusal, user, views);
             Catalog catalog = cluster.catalog();
+            if (!views.stream().allMatch(view -> user.mayRead(catalog, view.relation()))) {
+                throw shown;
+            }
             if (views.stream()
                     .anyMatch(view -> new FollowedTables(catalog)
                             .failureOf(view)
@@ -88,19 +94,32 @@ public final class FailingRows {
                     .filter(view -> user.mayReadInputs(catalog, view) && user.mayRead(catalog, view.id()))
                     .iterator();
             return firstDetail(job, suspects, refusal.error().message()).thenApply(detail -> {
-                throw detail.map(text ->
+                // A row that is found is one that the user may read.
+                throw detail.filter(text -> shown.equals(refusal) || !text.equals(SEARCHING))
+                        .map(text ->
                                 new SqlError(refusal.state(), refusal.error().message(), text).toException())
-                        .orElse(refusal);
+                        .orElse(shown);
             });
         });
     }
 
-    /** A view's error may quote any of its rows. One who reads it through a plain view may see only some. */
+    /** A view's error may quote any row of what it is made of, at any depth. So its message is only for those who may read all that. */
     public SqlException concealed(SqlException error, User user, List<ViewDef> views) {
-        return ErrorRows.DETAIL.equals(error.error().detail())
-                        && !views.stream().allMatch(view -> user.mayRead(cluster.catalog(), view.relation()))
-                ? new SqlException(error.state(), "a materialized view under this view fails on a row")
-                : error;
+        Catalog catalog = cluster.catalog();
+        if (!ErrorRows.DETAIL.equals(error.error().detail())) {
+            return error;
+        }
+        if (!views.stream().allMatch(view -> user.mayRead(catalog, view.relation()))) {
+            return new SqlException(error.state(), "a materialized view under this view fails on a row");
+        }
+        return QUOTING_NOTHING.contains(error.state())
+                        || catalog.withDependencies(views).stream().allMatch(view -> user.mayReadInputs(catalog, view))
+                ? error
+                : new SqlError(
+                                error.state(),
+                                "the materialized view fails on a row that this role may not read",
+                                "It recovers when the row is mended. A role that may read its inputs is told more.")
+                        .toException();
     }
 
     private CompletableFuture<Optional<String>> firstDetail(Job job, Iterator<ViewDef> suspects, String message) {

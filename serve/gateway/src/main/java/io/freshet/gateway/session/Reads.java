@@ -13,6 +13,7 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.copy.CopyEncoder;
 import io.freshet.gateway.copy.CopyOptionsParser;
@@ -265,14 +266,20 @@ final class Reads {
         Frontier atLeast = session.cluster.atLeast(
                 planned.prepared().lookups().premises(), session.cluster.minFrontier(session.settings));
         Duration progress = session.settings.progressInterval();
-        return job.evaluate(() -> Map.entry(
-                        Terms.of(planned, statement, bindings),
-                        new SubscriptionRequest(
-                                statement.view(),
-                                Constants.fixViewFilter(statement.filter(), bindings),
-                                session.cluster.history().resumed(after(statement.after(), bindings)),
-                                atLeast,
-                                progress)))
+        User user = session.caller.user();
+        long role = user.roleIn(planned.catalog());
+        List<String> path = user.searchPath(planned.catalog(), session.settings);
+        return job.evaluate(() -> {
+                    Terms terms = Terms.of(planned, statement, bindings, role, path);
+                    return Map.entry(
+                            terms,
+                            new SubscriptionRequest(
+                                    statement.view(),
+                                    Constants.fixViewFilter(statement.filter(), bindings),
+                                    terms.resumed(after(statement.after(), bindings), session.cluster),
+                                    atLeast,
+                                    progress));
+                })
                 .thenCompose(request -> namingRows(
                         job,
                         List.of(statement.view()),

@@ -123,6 +123,12 @@ final class StatementRunner {
 
     private CompletableFuture<Result> run(Job job, Invocation invocation, Planned planned) {
         checkShape(invocation, planned);
+        if (planned.prepared().statement() instanceof Bound.Define define && define.isPreliminary()) {
+            return session.transactions.settle(job).thenCompose(_ -> {
+                var _ = writes.define(define);
+                return planAndRun(job, invocation);
+            });
+        }
         Bindings given = new Bindings(
                 invocation.parameters(), session.transactions.current().nowMicros());
         if (planned.prepared().statement() instanceof Bound.Modify

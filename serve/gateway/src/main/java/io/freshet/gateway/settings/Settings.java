@@ -297,7 +297,7 @@ public final class Settings implements AutoCloseable {
         searchPath = isChosen(Setting.SEARCH_PATH) ? Values.names(get(Setting.SEARCH_PATH)) : Catalog.DEFAULT_PATH;
         zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
-        minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER)).without(Frontier.HISTORY);
+        minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER)).withoutLabels();
     }
 
     /** A name with a dot is an application's own, unless it could be a misspelling of one of Freshet's. */
@@ -317,7 +317,7 @@ public final class Settings implements AutoCloseable {
 
     /** A read would ignore a misspelt source, and so not wait for the write that the client means. */
     private void requireSources(Frontier frontier) {
-        for (String source : frontier.withoutTime().without(Frontier.HISTORY).sources()) {
+        for (String source : frontier.withoutTime().withoutLabels().sources()) {
             if (!isSource.test(source)) {
                 throw new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,

@@ -1,6 +1,7 @@
 package io.freshet.gateway.subscribe;
 
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -50,6 +51,7 @@ public final class Feed implements AutoCloseable {
     private final ViewDef view;
     private final List<ColumnDef> columns;
     private final @Nullable Projection projection;
+    private final Viewpoint viewpoint;
     private final Consumer<Lag> onLag;
     private final Consumer<Feed> onReady;
     private final Consumer<Feed> onClose;
@@ -73,6 +75,7 @@ public final class Feed implements AutoCloseable {
     private @Nullable Moment reviewed;
     private int steps;
     private long allowedAtVersion = -1;
+    private int spoken;
     private boolean drained;
     private @Nullable Runnable reader;
     private @Nullable Update first;
@@ -106,6 +109,7 @@ public final class Feed implements AutoCloseable {
         this.columns = terms.columns();
         this.projection =
                 terms.outputs() == null ? null : new Projection(view.columns().size(), terms.outputs());
+        this.viewpoint = terms.viewpoint();
         this.undated = request.after();
         this.onLag = onLag;
         this.onReady = onReady;
@@ -132,7 +136,12 @@ public final class Feed implements AutoCloseable {
 
     /** The update's frontier as the client gets it. Any thread may ask. */
     public Frontier frontierOf(Update update) {
-        return cluster.history().shown(update.moment().frontier());
+        return viewpoint.shown(cluster.history().shown(update.moment().frontier()));
+    }
+
+    /** Tells a format of this feed from the same one of feeds that write other frontiers. */
+    public Object keyOf(Object format) {
+        return viewpoint.entry().sources().isEmpty() ? format : List.of(format, viewpoint.entry());
     }
 
     /**
@@ -219,7 +228,7 @@ public final class Feed implements AutoCloseable {
             }
             return update;
         } catch (SqlException e) {
-            failure = projection == null ? e : cluster.failingRows().concealed(e, user, List.of(view));
+            failure = cluster.failingRows().concealed(e, user, List.of(view));
             return null;
         }
     }
@@ -248,7 +257,8 @@ public final class Feed implements AutoCloseable {
 
     private void checkPrivilege() {
         Catalog catalog = cluster.catalog();
-        if (catalog.version() != allowedAtVersion) {
+        if (catalog.version() != allowedAtVersion || ClusterVersion.spoken() != spoken) {
+            spoken = ClusterVersion.spoken();
             permission.accept(catalog);
             allowedAtVersion = catalog.version();
         }

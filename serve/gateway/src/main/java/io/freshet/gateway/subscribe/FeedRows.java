@@ -30,7 +30,7 @@ public final class FeedRows implements RowSource {
      */
     public static UpdateFormat format(Feed feed, RowEncoder encoder, Object key) {
         byte[] preamble = encoder.takePreamble();
-        SharedEncoder shared = SharedEncoder.of(key, encoder);
+        SharedEncoder shared = SharedEncoder.of(feed.keyOf(key), encoder);
         return new UpdateFormat() {
             @Override
             public int open(byte[] first, Output output) {

@@ -61,7 +61,6 @@ public final class Feeds {
             SubscriptionRequest request,
             Terms terms,
             Consumer<Lag> onLag) {
-        terms.checkResumable(request.after(), cluster.catalog());
         Consumer<Catalog> permission = catalog -> {
             terms.check(catalog, user);
             login.accept(catalog);

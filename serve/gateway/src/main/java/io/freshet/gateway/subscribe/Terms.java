@@ -6,6 +6,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.auth.User;
+import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.query.Constants;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.plan.Catalog;
@@ -29,9 +30,11 @@ public record Terms(
         List<Premise> premises,
         List<Need> needs,
         List<ColumnDef> columns,
-        @Nullable List<Expr> outputs) {
+        @Nullable List<Expr> outputs,
+        Viewpoint viewpoint) {
     /** It computes constants, so call it where that may take long. */
-    public static Terms of(Planned planned, Bound.Subscribe statement, Bindings bindings) {
+    public static Terms of(
+            Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath) {
         return new Terms(
                 planned.prepared().lookups().premises(),
                 planned.needs().stream()
@@ -43,7 +46,8 @@ public record Terms(
                         ? null
                         : statement.shown().rows().outputs().stream()
                                 .map(output -> Constants.fix(output, bindings))
-                                .toList());
+                                .toList(),
+                Viewpoint.of(planned, statement, bindings, role + " " + searchPath));
     }
 
     /** For a materialized view under its full name. */
@@ -57,15 +61,16 @@ public record Terms(
                                 catalog.schemaNamed(name.schema()).orElseThrow()),
                         new Need(Privilege.SELECT, view.relation())),
                 view.columns(),
-                null);
+                null,
+                Viewpoint.NONE);
     }
 
     /** Fails once the name means something else, or the user has lost its rights. */
     void check(Catalog catalog, User user) {
         for (Premise premise : premises) {
             Long object = premise.found().orElse(null);
-            if (object != null && !premise.holdsIn(catalog)) {
-                throw !catalog.has(object)
+            if ((object != null || premise instanceof Premise.NameMeans) && !premise.holdsIn(catalog)) {
+                throw object != null && !catalog.has(object)
                         ? new SqlException(
                                 SqlState.UNDEFINED_TABLE, "view \"" + premise.subject() + "\" has been dropped")
                         : new SqlException(
@@ -74,10 +79,17 @@ public record Terms(
             }
         }
         user.check(catalog, needs);
+        viewpoint.check(catalog);
     }
 
-    /** Refuses a frontier that the client may have from what the name meant before. */
-    void checkResumable(@Nullable Frontier after, Catalog catalog) {
+    /**
+     * The moment's frontier that a client's stands for.
+     *
+     * @throws SqlException 72000 if the client may have other rows there than these terms give
+     */
+    public @Nullable Frontier resumed(@Nullable Frontier shown, Cluster cluster) {
+        Frontier after = cluster.history().resumed(viewpoint.resumed(shown));
+        Catalog catalog = cluster.catalog();
         for (Premise premise : premises) {
             if (after != null
                     && premise.namingIn(catalog)
@@ -90,5 +102,6 @@ public record Terms(
                                 + "\" meant something else then");
             }
         }
+        return after;
     }
 }

@@ -59,6 +59,9 @@ final class SqlClient {
     /** The notices and warnings that it has been sent. */
     final List<String> notices = new ArrayList<>();
 
+    /** Those of its last answer, with an empty text for NULL. */
+    final List<List<String>> rows = new ArrayList<>();
+
     private final Simulation sim;
     private final SqlGateways gateways;
     private final @Nullable String home;
@@ -163,6 +166,16 @@ final class SqlClient {
                 .array();
     }
 
+    private static List<String> values(ByteBuffer row) {
+        List<String> values = new ArrayList<>();
+        for (int left = row.getShort(); left > 0; left--) {
+            byte[] value = new byte[Math.max(0, row.getInt())];
+            row.get(value);
+            values.add(new String(value, ISO_8859_1));
+        }
+        return values;
+    }
+
     private static byte[] message(char type, String body) {
         byte[] bytes = body.getBytes(ISO_8859_1);
         return ByteBuffer.allocate(5 + bytes.length)
@@ -191,6 +204,7 @@ final class SqlClient {
 
         void request(byte[] message, Consumer<Answer> callback) {
             waiting = callback;
+            rows.clear();
             answer = new Answer(null, "", null);
             socket.send(message);
             int patienceMillis =
@@ -221,7 +235,11 @@ final class SqlClient {
                 String text = new String(body, ISO_8859_1);
                 switch (type) {
                     case 'R' -> authenticate(body[3], text.substring(4));
-                    case 'D' -> answer = new Answer(null, "", body[2] < 0 ? null : text.substring(6));
+                    case 'D' -> {
+                        rows.add(values(ByteBuffer.wrap(body)));
+                        answer = new Answer(
+                                null, "", body[2] < 0 ? null : rows.getLast().getFirst());
+                    }
                     case 'E' -> {
                         int code = text.indexOf("\0C") + 2;
                         answer = new Answer(text.substring(code, code + 5), text.replace('\0', ' '), answer.value());

@@ -3,6 +3,7 @@ package io.freshet.mirror.forward;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.mirror.LoopMirror;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Pin;
@@ -54,14 +55,14 @@ public final class ForwardingMirror implements Mirror {
     @Override
     public CompletableFuture<ViewRows> read(
             ViewDef view, Expr filter, Wanted wanted, Frontier atLeast, @Nullable Env reader) {
-        return isLocal(view)
+        return isLocal(view, filter)
                 ? local.read(view, filter, wanted, atLeast, reader)
                 : forward(view, filter, wanted, atLeast, null, () -> local.read(view, filter, wanted, atLeast, reader));
     }
 
     @Override
     public CompletableFuture<ViewContents.Outlook> explain(ViewDef view, Expr filter, Wanted wanted) {
-        if (isLocal(view)) {
+        if (isLocal(view, filter)) {
             return local.explain(view, filter, wanted);
         }
         return Question.ask(
@@ -80,7 +81,7 @@ public final class ForwardingMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        if (isLocal(request.view())) {
+        if (isLocal(request.view(), request.filter())) {
             return local.subscribe(request, onReady);
         }
         ForwardedSubscription subscription = new ForwardedSubscription(forwarder, own, localViews, request, onReady);
@@ -118,13 +119,14 @@ public final class ForwardingMirror implements Mirror {
         return own.warmUp();
     }
 
-    /** An owner is told only a view's id, so a definition that is not the catalog's can't be forwarded. */
-    private boolean isLocal(ViewDef view) {
+    /** An owner is told only a view's id, so a definition that is not the catalog's can't be forwarded. Nor can a filter that asks this gateway's session. */
+    private boolean isLocal(ViewDef view, Expr filter) {
         Owners owners = forwarder.owners();
         return owners.areAll()
                 || localViews.contains(view)
                 || owners.include(env.self().name(), ViewRef.of(view))
-                || own.catalog().view(view.id()).filter(view::equals).isEmpty();
+                || own.catalog().view(view.id()).filter(view::equals).isEmpty()
+                || HostedCalls.occurIn(filter);
     }
 
     private CompletableFuture<ViewRows> forward(
@@ -162,7 +164,7 @@ public final class ForwardingMirror implements Mirror {
 
         @Override
         public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Wanted wanted) {
-            if (isLocal(view)) {
+            if (isLocal(view, filter)) {
                 return here.read(view, filter, wanted);
             }
             hasSpread = true;

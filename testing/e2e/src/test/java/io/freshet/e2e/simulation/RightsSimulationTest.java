@@ -1,0 +1,98 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No role reads or does more than it was granted, by the less direct routes. */
+class RightsSimulationTest {
+    private static final String DENIED = "42501";
+
+    private final Scenario scenario = new Scenario(1);
+    private final SqlClient admin;
+    private final SqlClient ana;
+
+    RightsSimulationTest() {
+        scenario.loaded = false;
+        SqlGateways gateways = new SqlGateways(scenario);
+        admin = SqlClient.patient(scenario.sim, gateways, "gateway-1");
+        ana = SqlClient.patient(scenario.sim, gateways, "gateway-1");
+        succeed(admin, """
+                CREATE TABLE a.pay (id int PRIMARY KEY, note text); INSERT INTO a.pay VALUES (1, '7');
+                CREATE ROLE team; CREATE ROLE ana IN ROLE team; GRANT CREATE ON SCHEMA public TO ana""");
+        succeed(ana, "SET ROLE ana");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT pg_typeof((SELECT note FROM a.pay))::text", "WITH unused AS (TABLE a.pay) SELECT 1"})
+    void aPlanThatWasKeptForAnotherRoleIsCheckedAgain(String query) {
+        succeed(admin, query);
+
+        assertThat(ana.run(query).state()).isEqualTo(DENIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "VIEW own AS TABLE a.pay | MATERIALIZED VIEW",
+                "MATERIALIZED VIEW own AS TABLE a.pay | MATERIALIZED VIEW",
+                "MATERIALIZED VIEW own AS TABLE a.pay | VIEW"
+            })
+    void aSuperusersViewShowsNothingThroughOneWhoseOwnerLostItsRights(String kinds) {
+        String[] parts = kinds.split("\\|", 2);
+        succeed(admin, "GRANT SELECT ON a.pay TO ana");
+        succeed(ana, "CREATE " + parts[0]);
+        succeed(admin, "CREATE " + parts[1] + " above AS TABLE own; GRANT SELECT ON above TO ana");
+        assertThat(succeed(ana, "SELECT id FROM above")).isEqualTo("1");
+        succeed(admin, "REVOKE SELECT ON a.pay FROM ana");
+
+        assertThat(ana.run("SELECT id FROM above").state()).isEqualTo(DENIED);
+        assertThat(succeed(admin, "SELECT id FROM above")).isEqualTo("1");
+    }
+
+    @Test
+    void aViewIsGivenOnlyToARoleThatMayCreateInItsSchema() {
+        succeed(ana, "CREATE VIEW own AS SELECT 1");
+        assertThat(ana.run("ALTER VIEW own OWNER TO team").state()).isEqualTo(DENIED);
+
+        succeed(admin, "GRANT CREATE ON SCHEMA public TO team");
+        succeed(ana, "ALTER VIEW own OWNER TO team");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(id)", "ON CONSTRAINT pay_pkey"})
+    void namingAConflictsKeyReadsIt(String target) {
+        succeed(admin, "GRANT INSERT ON a.pay TO ana");
+        succeed(ana, "INSERT INTO a.pay VALUES (1) ON CONFLICT DO NOTHING");
+
+        assertThat(ana.run("INSERT INTO a.pay VALUES (1) ON CONFLICT " + target + " DO NOTHING")
+                        .state())
+                .isEqualTo(DENIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE total", "TABLE own", "DECLARE c CURSOR FOR SUBSCRIBE total; FETCH 1 FROM c"})
+    void aViewsErrorQuotesNoValueOfAHiddenTable(String read) {
+        succeed(
+                admin,
+                "CREATE MATERIALIZED VIEW total AS SELECT sum(note::int) FROM a.pay; GRANT SELECT ON total TO ana");
+        succeed(ana, "CREATE MATERIALIZED VIEW own AS TABLE total");
+        succeed(admin, "INSERT INTO a.pay VALUES (2, 'secret')");
+        assertThat(admin.run("REFRESH MATERIALIZED VIEW total").message()).contains("secret");
+        assertThat(admin.run("REFRESH MATERIALIZED VIEW own").message()).contains("secret");
+
+        SqlClient.Answer answer = ana.run(read);
+        assertThat(answer.state()).isEqualTo("22P02");
+        assertThat(answer.message()).doesNotContain("secret");
+    }
+
+    private static @Nullable String succeed(SqlClient client, String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+}
