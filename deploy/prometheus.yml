@@ -8,7 +8,10 @@ rule_files:
 
 scrape_configs:
   - job_name: freshet
-    # With TLS, add "scheme: https", and the authority's certificate as tls_config.ca_file.
+    # The password goes only to a gateway that this authority has certified. `freshet certificate` makes the file.
+    scheme: https
+    tls_config:
+      ca_file: ca.crt
     basic_auth:
       username: prometheus
       password_file: freshet.password

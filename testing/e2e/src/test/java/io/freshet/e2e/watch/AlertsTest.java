@@ -27,6 +27,14 @@ class AlertsTest {
     }
 
     @Test
+    void theConfigurationSendsItsPasswordOnlyToVerifiedGateways() throws IOException {
+        assertThat(Files.readAllLines(Program.ROOT.resolve("deploy/prometheus.yml")))
+                .map(String::strip)
+                .contains("scheme: https", "ca_file: ca.crt")
+                .noneMatch(line -> line.contains("insecure_skip_verify"));
+    }
+
+    @Test
     void everyQueryOfTheDashboardIsValid(@TempDir Path scratch) throws IOException {
         ObjectMapper json = new ObjectMapper();
         List<Map<String, String>> rules = json
