@@ -19,6 +19,14 @@ public interface StateMachine<R> extends MapOwner {
     R apply(byte[] command);
 
     /**
+     * What stands for a command that this member has read from its own disk. That is what it applies, and sends to members that lack it.
+     * A machine can so add what only this folder knows about an earlier release's commands.
+     */
+    default byte[] reread(byte[] command) {
+        return command;
+    }
+
+    /**
      * Captures the state as it is now. This must be quick: the bytes are asked for later, piece by piece, while
      * further commands are applied. At most one checkpoint is open at a time.
      */

@@ -84,7 +84,7 @@ class BadDiskTest {
         for (SimNode node : List.of(leader, second)) {
             node.disk().wipe();
             node.start(env -> {
-                new RaftLog(env, 1 << 20, _ -> {}, new HealthMeter(env)).setBallot(50, null);
+                new RaftLog(env, 1 << 20, command -> command, _ -> {}, new HealthMeter(env)).setBallot(50, null);
                 return env;
             });
             group.sim.runFor(ofSeconds(1));

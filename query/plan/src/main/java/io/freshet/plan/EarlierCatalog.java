@@ -5,14 +5,13 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.CatalogEntry.Kind;
 import io.freshet.plan.access.RoleDef;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A catalog as the checkpoints and backups of formats 2 to 4 hold it. It is only ever read, and converted at once. */
+/** A catalog as the checkpoints and backups of formats 2 to 4 hold it. It is never written. */
 public record EarlierCatalog(
         long version,
         List<String> sources,
@@ -23,18 +22,6 @@ public record EarlierCatalog(
         List<IndexDef> indexes,
         Replacing replacements,
         @Nullable Map<Long, Long> followedRevisions) {
-    private static final Set<Kind> KINDS = EnumSet.of(
-            Kind.SOURCE,
-            Kind.FOLLOWED,
-            Kind.TABLE,
-            Kind.VIEW,
-            Kind.REQUEST,
-            Kind.DRAFT,
-            Kind.CLOSING,
-            Kind.RETIRED,
-            Kind.ENDING,
-            Kind.INDEX,
-            Kind.ROLE);
     private static final Codec<Definition> DEFINITIONS = Codec.of(Definition.class);
 
     public record Replacing(
@@ -74,17 +61,41 @@ public record EarlierCatalog(
     }
 
     /**
-     * As much of a delta as those formats had. One voter replays a change that another has in its checkpoint, and both must
-     * come to the very same entries, since later deltas go by their places.
+     * A catalog that those formats can have had, for replaying their next change.
+     *
+     * @throws IllegalStateException if it has anything later
      */
-    public static CatalogDelta restrict(CatalogDelta delta) {
-        return new CatalogDelta(
-                delta.version(),
-                delta.removed(),
-                delta.puts().stream()
-                        .filter(put -> !(put instanceof CatalogDelta.Written written)
-                                || KINDS.contains(written.entry().key().kind()))
-                        .toList());
+    public static EarlierCatalog of(Catalog catalog) {
+        Replacing replacing = new Replacing(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Map<Long, Long> revisions = new TreeMap<>();
+        for (CatalogEntry entry : catalog.entries()) {
+            switch (entry) {
+                case CatalogEntry.Followed(PostgresSourceDef source, long revision) ->
+                    revisions.put(source.id(), revision);
+                case CatalogEntry.Request(Replacements.Request request) -> replacing.requests.add(request);
+                case CatalogEntry.View draft when draft.stage() == Kind.DRAFT -> replacing.drafts.add(draft.view());
+                case CatalogEntry.View old when old.stage() == Kind.RETIRED -> replacing.retired.add(old.view());
+                case CatalogEntry.Closing(long draft) -> replacing.closing.add(draft);
+                case CatalogEntry.Ending(Replacements.Ending ending) -> replacing.endings.add(ending);
+                case CatalogEntry.Source _,
+                        CatalogEntry.Table _,
+                        CatalogEntry.View _,
+                        CatalogEntry.Index _,
+                        CatalogEntry.Role _ -> {}
+                default -> throw new IllegalStateException("no catalog before format 5 had " + entry.key());
+            }
+        }
+        return new EarlierCatalog(
+                catalog.version(),
+                List.copyOf(catalog.sources()),
+                List.copyOf(catalog.followed()),
+                List.copyOf(catalog.tables()),
+                List.copyOf(catalog.views()),
+                List.copyOf(catalog.roles().all()),
+                catalog.indexes(),
+                replacing,
+                revisions);
     }
 
     private sealed interface Definition {}
@@ -104,44 +115,25 @@ public record EarlierCatalog(
     @Tag(5)
     private record Retired(ViewDef view) implements Definition {}
 
-    /** What the logs of those formats have for premises, since objects had no versions. */
-    sealed interface Guard extends Premise {}
+    /** What the logs of those formats have for premises, since objects had no versions. Only the rules of their time judge them. */
+    public sealed interface Guard extends Premise {
+        @Override
+        default boolean holdsIn(Catalog catalog) {
+            return false;
+        }
+
+        @Override
+        default String subject() {
+            return "the release";
+        }
+    }
 
     @Tag(42)
-    record SameSource(PostgresSourceDef source) implements Guard {
-        @Override
-        public boolean holdsIn(Catalog catalog) {
-            return catalog.followed().contains(source);
-        }
-
-        @Override
-        public String subject() {
-            return "source " + source.name();
-        }
-    }
+    public record SameSource(PostgresSourceDef source) implements Guard {}
 
     @Tag(20)
-    record SameRevision(long table, int revision) implements Guard {
-        @Override
-        public boolean holdsIn(Catalog catalog) {
-            return catalog.table(table)
-                    .filter(now -> now.revision() != revision)
-                    .isEmpty();
-        }
-
-        @Override
-        public String subject() {
-            return "a table";
-        }
-    }
+    public record SameRevision(long table, int revision) implements Guard {}
 
     @Tag(40)
-    record NoSuccessor(long id, String schema, String subject) implements Guard {
-        @Override
-        public boolean holdsIn(Catalog catalog) {
-            return catalog.relationNamed(new QualifiedName(schema, subject))
-                    .filter(holder -> holder != id)
-                    .isEmpty();
-        }
-    }
+    public record NoSuccessor(long id, String schema, String subject) implements Guard {}
 }

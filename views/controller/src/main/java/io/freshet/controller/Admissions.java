@@ -101,6 +101,12 @@ final class Admissions {
             if (current.isNewsTo(state.membership())) {
                 // An operator has moved one of the controller's voters. A new epoch takes that to every node.
                 record(current.with(current.shards()), () -> {});
+            } else if (env.current().version().get() > current.spokenVersion()) {
+                // Converting an earlier release's folders has raised the nodes already.
+                record(
+                        current.apply(Membership.Change.raisingTo(
+                                env.current().version().get())),
+                        () -> {});
             } else if (waiting.isEmpty()) {
                 return;
             } else {

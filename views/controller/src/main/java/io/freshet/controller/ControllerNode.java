@@ -19,9 +19,11 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.disk.FormerFormat;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,8 @@ public final class ControllerNode implements Node {
     }
 
     private final class Machine implements StateMachine<Effect> {
+        private final OptionalInt formerFormat = FormerFormat.of(env.disk());
+
         @Override
         public Effect apply(byte[] command) {
             Effect effect = state.apply(Command.CODEC.decode(command));
@@ -105,6 +109,11 @@ public final class ControllerNode implements Node {
                 clocks.ticks().passed(moment.tickMicros());
             }
             return effect;
+        }
+
+        @Override
+        public byte[] reread(byte[] command) {
+            return formerFormat.isEmpty() ? command : EarlierCommands.asReadIn(formerFormat.getAsInt(), command);
         }
 
         @Override

@@ -16,6 +16,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -24,6 +25,7 @@ import io.freshet.plan.CatalogEntry;
 import io.freshet.plan.EarlierCatalog;
 import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.earlier.Release;
 import io.freshet.runtime.config.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +55,7 @@ final class ControllerState {
                 long tickMicros,
                 @Nullable Map<String, Bookmark> bookmarks) implements Command {}
 
-        /** Only formats 2 to 4 logged changes, which were checked as they were applied. Each is turned into a {@link CommitCatalog}. */
+        /** Only formats 2 to 4 logged changes, which were checked as they were applied. See {@link EarlierCommands}. */
         @Tag(2)
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
 
@@ -120,6 +122,11 @@ final class ControllerState {
                 @Nullable SqlError refusal,
                 @Nullable SwitchViews switched)
                 implements Command {}
+
+        /** An encoded change of formats 2 to 4, and the format of the last release that replayed it, if that was not 0.4.0. */
+        @Since(6)
+        @Tag(50)
+        record AsReadIn(int format, byte[] command) implements Command {}
     }
 
     /** What a command did. */
@@ -239,9 +246,10 @@ final class ControllerState {
                 yield new Effect.Noted();
             }
             case Command.DisownSource(String source) -> disown(source);
-            case Command.ChangeCatalog change -> replay(CatalogDesk.commandFor(change.changes(), null, catalog));
-            case Command.WriteCatalog write ->
-                replay(CatalogDesk.commandFor(write.writer(), write.change(), catalog, _ -> {}));
+            case Command.ChangeCatalog _, Command.WriteCatalog _, Command.SwitchViews _ ->
+                replay(Release.V0_4, command);
+            case Command.AsReadIn(int format, byte[] earlier) ->
+                replay(Release.ofFormat(format), Command.CODEC.decode(earlier));
             case Command.CommitCatalog commit -> commit(commit);
             case Command.Decide decide ->
                 new Effect.Told(new ControllerCalls.Decided(receipts.decide(decide.transaction(), catalog)));
@@ -252,7 +260,6 @@ final class ControllerState {
                 onMembership.accept(membership);
                 yield new Effect.MembershipSet();
             }
-            case Command.SwitchViews views -> replay(CatalogDesk.commandFor(views, catalog));
             case Command.TableFreed(long id) -> {
                 unfreedTables.remove(id);
                 yield new Effect.Noted();
@@ -302,14 +309,9 @@ final class ControllerState {
         return new Effect.Noted();
     }
 
-    /** Applies what a command of formats 2 to 4 has been turned into. */
-    private Effect replay(Command.CommitCatalog converted) {
-        CatalogDelta delta = converted.delta();
-        return commit(new Command.CommitCatalog(
-                delta == null ? null : EarlierCatalog.restrict(delta),
-                converted.request(),
-                converted.refusal(),
-                converted.switched()));
+    private Effect replay(Release release, Command earlier) {
+        return commit(
+                new EarlierCommands(release, catalog, abortedTables::contains, this::switchHere).convert(earlier));
     }
 
     private Effect commit(Command.CommitCatalog commit) {

@@ -37,9 +37,11 @@ class BigCatalogTest {
     @Test
     void itIsCheckpointedInPieces() {
         ControllerState state = new ControllerState(List.of("a"), _ -> {});
-        state.apply(new ControllerState.Command.ChangeCatalog(changes));
-        state.apply(new ControllerState.Command.ChangeCatalog(
-                List.of(Definitions.replacement(state.catalog().view("v10").orElseThrow(), 30, "new"))));
+        state.apply(CatalogDesk.commandFor(changes, null, state.catalog()));
+        state.apply(CatalogDesk.commandFor(
+                List.of(Definitions.replacement(state.catalog().view("v10").orElseThrow(), 30, "new")),
+                null,
+                state.catalog()));
 
         ControllerState copy = new ControllerState(List.of("a"), _ -> {});
         Checkpoint checkpoint = state.checkpoint();

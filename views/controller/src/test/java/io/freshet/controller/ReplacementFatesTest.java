@@ -52,7 +52,7 @@ class ReplacementFatesTest {
                 .map(ViewDef::id)
                 .toList();
         change(new CatalogChange.CloseViews(drafts));
-        state.apply(new Command.SwitchViews(drafts));
+        state.apply(CatalogDesk.commandFor(new Command.SwitchViews(drafts), state.catalog()));
         assertThat(fate()).isEqualTo(Fate.COMMITTED);
     }
 
@@ -74,11 +74,13 @@ class ReplacementFatesTest {
     private void commit(CatalogChange... changes) {
         Stamp stamp = new Stamp(commits, 0, Stamp.Attempt.FIRST);
         TransactionId id = TransactionId.of(1, ++commits);
-        state.apply(new Command.WriteCatalog(1, new CatalogWrites.Change(stamp, List.of(changes), id, null)));
+        state.apply(CatalogDesk.commandFor(
+                1, new CatalogWrites.Change(stamp, List.of(changes), id, null), state.catalog(), _ -> {}));
     }
 
     private void change(CatalogChange change) {
-        assertThat(state.apply(new Command.ChangeCatalog(List.of(change)))).isInstanceOf(Effect.CatalogChanged.class);
+        assertThat(state.apply(CatalogDesk.commandFor(List.of(change), null, state.catalog())))
+                .isInstanceOf(Effect.CatalogChanged.class);
     }
 
     private Fate fate() {

@@ -84,7 +84,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         var _ = storage.watch(machine);
         this.applier = new Applier<>(env, machine, storage, events);
         HealthMeter health = new HealthMeter(env);
-        this.ledger = new RaftLog(env, settings.segmentBytes(), applier::enqueue, health);
+        this.ledger = new RaftLog(env, settings.segmentBytes(), machine::reread, applier::enqueue, health);
         CheckpointLog checkpoints = new CheckpointLog(env, MemberFiles.CHECKPOINTS, settings.segmentBytes());
         this.folder = new OwnFolder(env, ledger, checkpoints);
         this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger, folder::noteLoss);

@@ -11,6 +11,7 @@ import io.freshet.runtime.health.HealthMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A member's term, vote and log. Entries stay in memory until they are committed, and are then handed on. */
@@ -31,6 +32,7 @@ public final class RaftLog {
     private final HealthMeter health;
     private final Tracked ballots;
     private final Tracked entries;
+    private final UnaryOperator<byte[]> reread;
     private final Consumer<LogEntry> onCommit;
     private final List<LogEntry> uncommitted = new ArrayList<>();
 
@@ -71,10 +73,12 @@ public final class RaftLog {
     }
 
     /** Opens the files. The ledger is of no use until {@link #loadBallot} and {@link #rewind} have been called. */
-    public RaftLog(Env env, int segmentBytes, Consumer<LogEntry> onCommit, HealthMeter health) {
+    public RaftLog(
+            Env env, int segmentBytes, UnaryOperator<byte[]> reread, Consumer<LogEntry> onCommit, HealthMeter health) {
         this.health = health;
         this.ballots = new Tracked(SegmentLog.open(env, MemberFiles.BALLOTS, BALLOT_SEGMENT_BYTES));
         this.entries = new Tracked(SegmentLog.open(env, MemberFiles.ENTRIES, segmentBytes));
+        this.reread = reread;
         this.onCommit = onCommit;
         this.isRecomputable = env.self().role() == Role.STORE;
         this.ballot = new Ballot(env.self().group(), 0, null, 0);
@@ -197,7 +201,7 @@ public final class RaftLog {
                 page -> done.accept(
                         page instanceof Page.Entries found
                                 ? found.entries().stream()
-                                        .map(record -> ENTRIES.decode(record.payload()))
+                                        .map(record -> decode(record.payload()))
                                         .toList()
                                 : null));
     }
@@ -235,6 +239,13 @@ public final class RaftLog {
     /** Drops whatever is on disk after the last entry that was reloaded. */
     public void dropUnreadable() {
         entries.change().truncateAfter(last().index());
+    }
+
+    private Stored decode(byte[] bytes) {
+        Stored stored = ENTRIES.decode(bytes);
+        LogEntry entry = stored.entry();
+        List<byte[]> commands = entry.commands().stream().map(reread).toList();
+        return new Stored(new LogEntry(entry.term(), entry.index(), commands, entry.reign()), stored.committed());
     }
 
     private void remember(LogEntry entry) {

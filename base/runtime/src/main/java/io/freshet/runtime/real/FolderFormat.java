@@ -3,6 +3,7 @@ package io.freshet.runtime.real;
 import io.freshet.core.Versions;
 import io.freshet.runtime.config.SpokenVersion;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.FormerFormat;
 import io.freshet.runtime.disk.Inheritance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,6 +50,10 @@ public final class FolderFormat {
                     .filter(name -> !NOT_DATA.contains(name))
                     .toList();
         }
+        if (names.contains(PREFIX + Versions.FIRST)) {
+            // This build may have been stopped just before its rename, and 0.4.0 have converted the folder since.
+            FormerFormat.forget(new FolderDisk(folder));
+        }
         if (names.isEmpty()) {
             new FolderDisk(folder).open(PREFIX + OWN.oldest()).close();
         } else if (IntStream.rangeClosed(OWN.oldest(), OWN.newest()).noneMatch(own -> names.contains(PREFIX + own))) {
@@ -64,7 +69,9 @@ public final class FolderFormat {
                 if (Integer.parseInt(found) < FIRST_TRUSTED) {
                     Inheritance.mark(disk);
                 }
-                disk.rename(PREFIX + found, PREFIX + OWN.oldest());
+                FormerFormat.note(disk, Integer.parseInt(found));
+                // Not the oldest version, since the release before would open the folder, and misread it.
+                disk.rename(PREFIX + found, PREFIX + OWN.newest());
                 return;
             }
             throw new IOException(folder + " holds data of format " + found + ", and this build reads formats " + OLDEST

@@ -10,6 +10,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.SpokenVersion;
+import io.freshet.runtime.disk.FormerFormat;
 import io.freshet.runtime.disk.Inheritance;
 import io.freshet.servers.ReservedPorts;
 import io.freshet.testkit.BuildFolders;
@@ -37,7 +38,10 @@ class NodeFolderTest {
         Inheritance.settle(disk, "first");
         FolderFormat.check(scratch);
 
-        assertThat(disk.list("")).contains("format-5").doesNotContain("format-" + format);
+        assertThat(disk.list(""))
+                .contains("format-" + Versions.OF_THIS_BUILD.newest())
+                .doesNotContain("format-" + format);
+        assertThat(FormerFormat.of(disk)).hasValue(format);
         assertThat(Inheritance.isPending(disk, "first")).isFalse();
         assertThat(Inheritance.isPending(disk, "second")).isTrue();
     }
@@ -48,8 +52,20 @@ class NodeFolderTest {
         FolderDisk disk = new FolderDisk(scratch);
         FolderFormat.check(scratch);
 
-        assertThat(disk.list("")).containsExactly("format-5");
+        assertThat(disk.list(""))
+                .containsExactlyInAnyOrder("format-" + Versions.OF_THIS_BUILD.newest(), "converted-from-4");
         assertThat(Inheritance.isPending(disk, "first")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 4", "5, 0"})
+    void aConversionThatWasCutShortSaysNothingOfTheReleasesThatRanSince(int since, int former) throws IOException {
+        FolderDisk disk = new FolderDisk(scratch);
+        FormerFormat.note(disk, 3);
+        Files.createFile(scratch.resolve("format-" + since));
+        FolderFormat.check(scratch);
+
+        assertThat(FormerFormat.of(disk).orElse(0)).isEqualTo(former);
     }
 
     @Test
