@@ -100,7 +100,7 @@ final class EarlierReplacements {
 
     void tie(long batch) {
         requests.replaceAll(
-                request -> request.batch() == batch ? new Request(request.view(), batch, true, null) : request);
+                request -> request.batch() == batch ? new Request(request.view(), batch, true, null, null) : request);
     }
 
     void abandon(long id, SqlError reason) {
@@ -260,7 +260,7 @@ final class EarlierReplacements {
     }
 
     private void add(ViewDef view, long batch) {
-        requests.add(new Request(view, batch, release.isAtLeast(Release.V0_3) ? Boolean.FALSE : null, null));
+        requests.add(new Request(view, batch, release.isAtLeast(Release.V0_3) ? Boolean.FALSE : null, null, null));
     }
 
     /** Gives up the view's request, and those that are tied to it. */
