@@ -73,6 +73,11 @@ public final class KafkaBroker implements AutoCloseable {
         return "127.0.0.1:" + loginPort;
     }
 
+    /** The file that has a partition's first records. */
+    public Path firstSegmentOf(String topic, int partition) {
+        return folder.resolve("data", topic + "-" + partition, "%020d.log".formatted(0));
+    }
+
     public long pid() {
         return process.pid();
     }

@@ -1,8 +1,10 @@
 package io.freshet.sinks;
 
 import io.freshet.connect.api.SealedPasswords;
+import io.freshet.connect.sinks.Holder;
 import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.Target;
+import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.Targets;
 import io.freshet.plan.SinkDef;
 import io.freshet.postgres.server.Urls;
@@ -10,7 +12,9 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sinks.kafka.KafkaOptions;
 import io.freshet.sinks.kafka.KafkaTarget;
+import io.freshet.sinks.kafka.TopicRelease;
 import io.freshet.sinks.postgres.PostgresTarget;
+import io.freshet.sinks.postgres.TableRelease;
 import io.freshet.sql.ast.SinkStatement;
 import java.time.Duration;
 import java.util.Map;
@@ -32,6 +36,14 @@ public record RealTargets(Env env) implements Targets {
             case SinkDef.Table table -> new PostgresTarget(table, columns, env.config(), patience);
             case SinkDef.Topic topic -> new KafkaTarget(topic, columns, env.config(), env.disk(), patience);
         };
+    }
+
+    @Override
+    public void release(SinkDef.Destination destination, Holder released, Duration patience) throws TargetException {
+        switch (destination) {
+            case SinkDef.Table table -> TableRelease.run(table, released, env.config(), patience);
+            case SinkDef.Topic topic -> TopicRelease.run(topic, released, env.config(), patience);
+        }
     }
 
     /** A sink of a backup, for the cluster that is restored from it. It is stopped, or two histories would write one target. */

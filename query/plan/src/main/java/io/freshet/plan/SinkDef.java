@@ -63,6 +63,10 @@ public record SinkDef(long id, String name, long relation, List<String> key, Des
         return epoch == STOPPED;
     }
 
+    public boolean sharesTargetWith(SinkDef other) {
+        return destination.toString().equals(other.destination.toString());
+    }
+
     /** The refusal of another sink on its target. */
     public SqlException hasTheTarget() {
         return new SqlException(SqlState.DUPLICATE_OBJECT, "sink \"" + name + "\" already writes " + destination);

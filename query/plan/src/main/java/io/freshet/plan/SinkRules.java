@@ -38,31 +38,30 @@ final class SinkRules {
 
     private void put(SinkDef sink) {
         for (SinkDef other : next.sinks()) {
-            if (other.id() != sink.id()
-                    && !other.isStopped()
-                    && !sink.isStopped()
-                    && other.destination().toString().equals(sink.destination().toString())) {
+            if (other.id() != sink.id() && !other.isStopped() && !sink.isStopped() && other.sharesTargetWith(sink)) {
                 throw other.hasTheTarget();
             }
         }
         next.sinks.put(sink.id(), sink);
     }
 
-    /** A table and a topic's consumers would not follow a change of columns. */
     void requireColumns(ViewDef replacement) {
         for (SinkDef sink : next.sinks()) {
-            if (sink.relation() == replacement.relation()
-                    && next.viewOfRelation(sink.relation())
-                            .filter(present -> present.failure() == null
-                                    && !present.columns().equals(replacement.columns()))
-                            .isPresent()) {
-                throw new SqlError(
-                                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                                "cannot change the columns of materialized view " + replacement.name()
-                                        + " because sink " + sink.name() + " depends on them",
-                                "Drop the sink, and make it again afterwards. It then writes only what differs.")
-                        .toException();
+            if (sink.relation() == replacement.relation()) {
+                next.viewOfRelation(sink.relation()).ifPresent(present -> requireColumns(sink, present, replacement));
             }
+        }
+    }
+
+    /** A table and a topic's consumers would not follow a change of columns. A view that has failed keeps those that it had. */
+    private static void requireColumns(SinkDef sink, ViewDef before, ViewDef after) {
+        if (!before.columns().equals(after.columns())) {
+            throw new SqlError(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot change the columns of materialized view " + after.name() + " because sink "
+                                    + sink.name() + " depends on them",
+                            "Drop the sink, change its table's columns likewise, and make it again. It then writes only what differs.")
+                    .toException();
         }
     }
 

@@ -8,9 +8,14 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.bound.Bound;
+import java.time.Duration;
+import java.util.Optional;
 
 /** Settles with its target what a statement makes of a sink. Its methods block, and refuse with a {@link SqlException}. */
 public record SinkAdmin(Env env, Targets targets) {
+    /** So long after a sink has ended in the catalog, no holder begins a commit, whether or not its target was released. */
+    public static final Duration HOLDERS_TERM = CatalogLease.TERM;
+
     /** A new sink. It is stopped if another cluster writes its target, as when an export is run on a copy. */
     public SinkDef create(Bound.CreateSink create, Catalog catalog) {
         SinkStatement.Create statement = create.statement();
@@ -25,7 +30,7 @@ public record SinkAdmin(Env env, Targets targets) {
             return sink;
         }
         Target.Inspection found = inspect(sink, create.view());
-        return found.last() != null && !isOfThisCluster(found.last())
+        return found.last() != null && !found.isNew() && !isOfThisCluster(found.last())
                 ? sink.with(found.destination(), SinkDef.STOPPED)
                 : started(sink, found, catalog);
     }
@@ -33,6 +38,18 @@ public record SinkAdmin(Env env, Targets targets) {
     /** The sink with an epoch that outranks whoever has written its target. */
     public SinkDef start(Bound.StartSink start, Catalog catalog) {
         return started(start.sink(), inspect(start.sink(), start.view()), catalog);
+    }
+
+    /** Releases the target of a sink that has been stopped or dropped, and gives the failure if it can't. */
+    public Optional<TargetException> release(SinkDef ended) {
+        try {
+            targets.release(ended.destination(), Holder.of(env.config(), ended, Holder.RELEASED), HOLDERS_TERM);
+            return Optional.empty();
+        } catch (TargetException e) {
+            return Optional.of(e);
+        } catch (RuntimeException e) {
+            return Optional.of(TargetException.refusal(e.toString()));
+        }
     }
 
     /** The clock orders it after a sink that was started but has yet to claim the target. */
@@ -52,7 +69,7 @@ public record SinkAdmin(Env env, Targets targets) {
 
     private Target.Inspection inspect(SinkDef sink, ViewDef view) {
         try (Target target = targets.open(sink.destination(), SinkColumns.of(sink, view), SinkEnv.PATIENCE)) {
-            return target.prepare();
+            return target.prepare(Holder.of(env.config(), sink, 0));
         } catch (TargetException e) {
             throw new SqlException(
                     e.kind() == TargetException.Kind.REFUSED

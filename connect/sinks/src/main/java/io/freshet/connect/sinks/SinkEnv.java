@@ -29,18 +29,12 @@ public record SinkEnv(
     /** How long a target may stay silent, until it has proved to be slow. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** What is worth one try, and whose failure costs only time or room. */
-    @FunctionalInterface
-    interface Errand {
-        void run(Target target) throws TargetException;
-    }
-
-    /** Runs it off the loop, on a connection of its own. */
-    void tryOnce(SinkDef sink, ViewDef view, Errand errand) {
+    /** Runs {@link Target#rehearse} off the loop, on a connection of its own. */
+    void rehearse(SinkDef sink, ViewDef view) {
         loop.offload(
                 () -> {
                     try (Target target = targets.open(sink.destination(), SinkColumns.of(sink, view), PATIENCE)) {
-                        errand.run(target);
+                        target.rehearse();
                     } catch (TargetException | RuntimeException _) {
                         // The target's next holder meets the same trouble, and reports it.
                     }

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 
-/** Runs the sinks that the controller leases to this gateway. While that is out of reach they run on, until a successor fences them. */
+/** Runs the sinks that the controller leases to this gateway. */
 public final class SinkHost {
     private static final Duration RENEWAL_PERIOD = Duration.ofMillis(100);
     private static final Duration STANDBY_PERIOD = Duration.ofSeconds(3);
@@ -27,6 +27,8 @@ public final class SinkHost {
 
     private final SinkEnv env;
     private final Storage storage;
+    private final CatalogLease lease;
+    private final Releases releases;
     private final Map<Long, SinkJob> jobs = new LinkedHashMap<>();
     private final Set<Class<? extends SinkDef.Destination>> rehearsed = new HashSet<>();
     private Map<Long, Long> tokens = Map.of();
@@ -37,6 +39,8 @@ public final class SinkHost {
     private SinkHost(SinkEnv env) {
         this.env = env;
         this.storage = new Storage(env.loop(), () -> env.loop().mapMemoryBytes() / MEMORY_SHARE);
+        this.lease = new CatalogLease(env);
+        this.releases = new Releases(env);
     }
 
     /** Any thread may call it. */
@@ -50,6 +54,9 @@ public final class SinkHost {
 
     private void tick() {
         reconcile();
+        if (!jobs.isEmpty()) {
+            lease.renewIfDue();
+        }
         jobs.values().forEach(SinkJob::tick);
         if (!isAskingStores
                 && jobs.values().stream().anyMatch(job -> starvedOf(job).isPresent())) {
@@ -102,7 +109,7 @@ public final class SinkHost {
                 standbyQuestions.add(env.mirror().explain(view, Exprs.TRUE, Wanted.ALL));
                 if (env.controller().isCatalogConfirmed()
                         && rehearsed.add(sink.destination().getClass())) {
-                    env.tryOnce(sink, view, Target::rehearse);
+                    env.rehearse(sink, view);
                 }
             }
         }
@@ -112,26 +119,16 @@ public final class SinkHost {
         Catalog catalog = env.controller().catalog();
         for (SinkJob job : List.copyOf(jobs.values())) {
             long id = job.sink().id();
-            if (!job.isWanted()) {
-                jobs.remove(id);
-                job.abandon();
-            } else if (!Objects.equals(tokens.get(id), job.token())) {
+            if (!job.isWanted() || !Objects.equals(tokens.get(id), job.token())) {
                 jobs.remove(id);
                 job.close();
-                // The lease may have ended for a change of the catalog that has yet to arrive.
-                var _ = env.controller()
-                        .refreshCatalog()
-                        .thenRun(() -> env.loop().execute(() -> {
-                            if (!job.isWanted()) {
-                                job.abandon();
-                            }
-                        }));
             }
         }
+        releases.follow(catalog);
         for (SinkDef sink : catalog.sinks()) {
             Long token = tokens.get(sink.id());
             if (token != null && !sink.isStopped() && env.controller().isCatalogConfirmed()) {
-                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, sink, token));
+                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, lease, sink, token));
             }
         }
     }

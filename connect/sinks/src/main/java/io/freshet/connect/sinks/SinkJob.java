@@ -27,9 +27,11 @@ final class SinkJob {
     private static final long CUT_OFF_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long STARVED_NANOS = Duration.ofSeconds(2).toNanos();
     private static final String CLAIMING = "its target to answer";
+    private static final String AWAITING_LOAD = "its view's rows, for a load";
 
     private final SinkEnv env;
     private final Storage storage;
+    private final CatalogLease lease;
     private final SinkDef sink;
     private final Holder holder;
     private @Nullable SinkSession session;
@@ -45,8 +47,7 @@ final class SinkJob {
     private long fedAt;
 
     private boolean isCutOffFromView;
-    /** The view of which the target may have a part staged. */
-    private @Nullable ViewDef loading;
+    private boolean isClosed;
     /** Whether the last failure was of a claim, and so is over when one succeeds. */
     private boolean failedUnclaimed;
     /** Once a key has been repeated the sink counts keys itself, so that it needn't try the target until that is mended. */
@@ -55,9 +56,10 @@ final class SinkJob {
     private boolean distrustsShown;
     private boolean distrustsStaged;
 
-    SinkJob(SinkEnv env, Storage storage, SinkDef sink, long token) {
+    SinkJob(SinkEnv env, Storage storage, CatalogLease lease, SinkDef sink, long token) {
         this.env = env;
         this.storage = storage;
+        this.lease = lease;
         this.sink = sink;
         this.holder = Holder.of(env.loop().config(), sink, token);
         this.fedAt = env.loop().nanoTime();
@@ -68,9 +70,13 @@ final class SinkJob {
         return sink;
     }
 
-    /** DDL is answered once the gateways have heard of it, so no transaction begins after a DROP or STOP has returned. */
     boolean isWanted() {
         return env.controller().catalog().sink(sink.id()).equals(Optional.of(sink));
+    }
+
+    /** Any thread may call it. The catalog is read last, so it is at least as new as the lease says. */
+    boolean mayWrite() {
+        return lease.isValid() && isWanted();
     }
 
     long token() {
@@ -78,21 +84,26 @@ final class SinkJob {
     }
 
     SinkStatus status() {
-        String reason = session == null ? null : session.waitingFor();
+        String reason = waitingFor();
         return new SinkStatus(
                 sink.id(),
                 holder.token(),
                 env.loop().self().name(),
                 shown,
-                reason != null ? reason : failure == null && unclaimedSince != null ? CLAIMING : failure,
+                reason == null && session != null && session.awaitsLoad() ? AWAITING_LOAD : reason,
                 isCutOff || isCutOffFromView);
+    }
+
+    private @Nullable String waitingFor() {
+        String reason = session == null ? null : session.waitingFor();
+        return reason != null ? reason : failure == null && unclaimedSince != null ? CLAIMING : failure;
     }
 
     void tick() {
         if (session != null) {
             session.advance();
         }
-        if (status().waitingFor() != null) {
+        if (waitingFor() != null) {
             onFed();
         }
     }
@@ -107,15 +118,12 @@ final class SinkJob {
         isCutOffFromView = isStarved();
     }
 
-    /** The sink has been dropped or stopped, so no successor will go on with its load. */
-    void abandon() {
-        close();
-        if (loading != null) {
-            env.tryOnce(sink, loading, target -> target.abandonLoad(holder));
-        }
+    void close() {
+        isClosed = true;
+        endSession();
     }
 
-    void close() {
+    private void endSession() {
         if (retry != null) {
             retry.cancel();
         }
@@ -138,12 +146,7 @@ final class SinkJob {
                 found.enforcesKey() && !countsKeys);
     }
 
-    void onLoadBegun(ViewDef view) {
-        loading = view;
-    }
-
     void onLoaded(boolean isPublished) {
-        loading = isPublished ? null : loading;
         distrustsStaged = false;
         distrustsShown &= !isPublished;
     }
@@ -160,12 +163,13 @@ final class SinkJob {
     /** It doesn't try again: with Kafka, even a claim that fails disturbs the rightful holder. */
     void onOutranked(Holder by) {
         close();
+        boolean isSuccessor = by.epoch() == holder.epoch() && !by.isReleased();
         report(
-                by.epoch() == holder.epoch()
+                isSuccessor
                         ? "its next holder"
                         : "ALTER SINK ... START, because a sink that was started later has taken its target");
         // If the controller knows of no later lease, only a new token helps.
-        isCutOff = by.epoch() == holder.epoch();
+        isCutOff = isSuccessor;
     }
 
     void onContentsMended() {
@@ -203,7 +207,7 @@ final class SinkJob {
             case DUPLICATE_KEY, REFUSED -> {
                 boolean isDuplicate = reason.kind() == TargetException.Kind.DUPLICATE_KEY;
                 countsKeys |= isDuplicate;
-                // If the view has the key only once, the other row is somebody else's.
+                // If the view has the key only once, the other row is somebody else's, or rows have traded a value.
                 distrustsShown |= isDuplicate && countedKeys;
                 // The row that was refused may be gone from a later version.
                 distrustsStaged |= wasLoading;
@@ -214,7 +218,7 @@ final class SinkJob {
         }
         failedUnclaimed = unclaimedSince != null;
         isCutOff = unclaimedSince != null && now - unclaimedSince > CUT_OFF_NANOS;
-        report(describe(reason.kind()) + ": " + Confidential.mark(reason.reason()));
+        report(describe(reason.kind(), countedKeys) + ": " + Confidential.mark(reason.reason()));
         reopen(leastPauseMillis);
     }
 
@@ -223,13 +227,13 @@ final class SinkJob {
         isCutOffFromView = false;
     }
 
-    private static String describe(TargetException.Kind kind) {
+    private static String describe(TargetException.Kind kind, boolean countedKeys) {
         return switch (kind) {
             case UNREACHABLE -> "its target, which can't be reached";
             case SILENT -> "its target, which doesn't answer";
             case MOVED -> "its target, which is not where the sink left it";
             case DIVERGED -> "a comparison with its target, whose rows have been changed or lost";
-            case DUPLICATE_KEY -> "its key to be unique";
+            case DUPLICATE_KEY -> countedKeys ? "its target, which refuses" : "its key to be unique";
             case REFUSED -> "its target, which refuses";
         };
     }
@@ -243,12 +247,28 @@ final class SinkJob {
     }
 
     private void reopen(long leastPauseMillis) {
-        close();
+        endSession();
         retry = env.loop().schedule(Duration.ofMillis(Math.max(pauseMillis, leastPauseMillis)), this::open);
         pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     }
 
+    /** A claim makes a missing target, whose progress can fence nobody. So it first makes sure that the sink has not ended. */
     private void open() {
+        unclaimedSince = Objects.requireNonNullElse(unclaimedSince, env.loop().nanoTime());
+        var _ = lease.renew()
+                .whenComplete((_, unreached) -> env.loop().execute(() -> {
+                    if (isClosed || !isWanted()) {
+                        return;
+                    }
+                    if (unreached == null) {
+                        claim();
+                    } else {
+                        reopen(0);
+                    }
+                }));
+    }
+
+    private void claim() {
         ViewDef view =
                 env.controller().catalog().viewOfRelation(sink.relation()).orElse(null);
         if (view == null) {
@@ -256,7 +276,6 @@ final class SinkJob {
             return;
         }
         openedAt = env.loop().nanoTime();
-        unclaimedSince = Objects.requireNonNullElse(unclaimedSince, openedAt);
         try {
             SinkColumns columns = SinkColumns.of(sink, view);
             session = new SinkSession(

@@ -48,6 +48,7 @@ final class SinkSession implements ViewIntake.Listener {
     private boolean isCalling;
     private boolean wasSlow;
     private long calledAt;
+    private long verifiedAt;
     private long storedAt;
     private boolean isClosed;
 
@@ -62,7 +63,7 @@ final class SinkSession implements ViewIntake.Listener {
     }
 
     void claim(Holder holder) {
-        call(() -> target.claim(holder), claim -> {
+        call(() -> target.claim(holder, job::mayWrite), claim -> {
             switch (claim) {
                 case Target.Outranked(Holder by) -> job.onOutranked(by);
                 case Target.Granted granted -> start(job.onClaimed(granted));
@@ -80,33 +81,38 @@ final class SinkSession implements ViewIntake.Listener {
         return fault == null && isSlow ? "its target, which is slow" : fault;
     }
 
+    /** Whether it has claimed a target that shows no version yet. */
+    boolean awaitsLoad() {
+        return intake != null && stored == null;
+    }
+
     /** Gives an idle target its next work, if there is any. */
     void advance() {
         if (isClosed || isCalling || intake == null || !job.isWanted()) {
+            return;
+        }
+        long now = env.loop().nanoTime();
+        // However busy the view is: a transaction looks only at what it changes.
+        if (load == null && now - verifiedAt >= VERIFY_NANOS) {
+            verify();
+            return;
+        }
+        if (!job.mayWrite()) {
             return;
         }
         if (load != null) {
             continueLoad(load);
             return;
         }
-        long now = env.loop().nanoTime();
         Moment moment = intake.writable();
         if (moment != null && stored != null) {
             ViewVersion version = env.versionAt(moment);
             if (intake.hasChanges()
                     || (now - storedAt >= QUIET_NANOS && !version.frontier().equals(stored.frontier()))) {
                 commit(intake.takeChanges(), version, moment);
-                return;
+            } else {
+                job.onCurrent(intake.renewed(moment));
             }
-            job.onCurrent(intake.renewed(moment));
-        }
-        if (now - calledAt >= VERIFY_NANOS) {
-            call(
-                    () -> {
-                        target.verify();
-                        return true;
-                    },
-                    _ -> advance());
         }
     }
 
@@ -125,9 +131,7 @@ final class SinkSession implements ViewIntake.Listener {
         }
         needsOtherContents = !Check.notNull(intake, "the intake").keysAreUnique();
         if (!needsOtherContents) {
-
             load = new SinkLoad(rows, env.versionAt(moment), columns, inherited, env.pieceBytes());
-            job.onLoadBegun(view);
             advance();
         }
     }
@@ -148,11 +152,11 @@ final class SinkSession implements ViewIntake.Listener {
     }
 
     private void start(Target.Granted found) {
+        verifiedAt = env.loop().nanoTime();
         countsKeys = !found.enforcesKey();
         inherited = found.staged();
         intake = new ViewIntake(env, storage, view, target, countsKeys, this);
         if (inherited != null) {
-            job.onLoadBegun(view);
             intake.resume(inherited.version(), true);
         } else if (found.shown() != null) {
             stored = found.shown();
@@ -160,6 +164,19 @@ final class SinkSession implements ViewIntake.Listener {
         } else {
             intake.begin();
         }
+    }
+
+    private void verify() {
+        boolean isLoaded = stored != null;
+        call(
+                () -> {
+                    target.verify(isLoaded);
+                    return true;
+                },
+                _ -> {
+                    verifiedAt = env.loop().nanoTime();
+                    advance();
+                });
     }
 
     private void continueLoad(SinkLoad running) {

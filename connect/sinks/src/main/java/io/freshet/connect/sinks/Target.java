@@ -17,9 +17,10 @@ public interface Target extends AutoCloseable {
      *
      * @param destination with all that was left to the server filled in
      * @param last whoever claimed it last, if anybody has
+     * @param isNew whether that was an earlier table or topic of its name
      */
     record Inspection(
-            SinkDef.Destination destination, @Nullable Holder last) {}
+            SinkDef.Destination destination, @Nullable Holder last, boolean isNew) {}
 
     /** How a claim has ended. */
     sealed interface Claim {}
@@ -36,16 +37,13 @@ public interface Target extends AutoCloseable {
     record Outranked(Holder by) implements Claim {}
 
     /** Checks that the target can take the view, and makes it if it is missing. It refuses one that holds data which no sink wrote. */
-    Inspection prepare() throws TargetException;
+    Inspection prepare(Holder holder) throws TargetException;
 
     /** Connects, and changes nothing. It loads the code that a claim will need. */
     void rehearse() throws TargetException;
 
-    /** Throws away the load that this holder had begun, unless somebody has claimed the target since. It needs no claim. */
-    void abandonLoad(Holder holder) throws TargetException;
-
-    /** Fences every earlier connection, and ends its transaction. */
-    Claim claim(Holder holder) throws TargetException;
+    /** Fences every earlier connection, and ends its transaction. A holder that is outranked changes and makes nothing. */
+    Claim claim(Holder holder, Permit permit) throws TargetException;
 
     /** Takes the target from what it shows to a later version, at once. */
     void commit(KeyedChanges changes, ViewVersion version) throws TargetException;
@@ -56,8 +54,12 @@ public interface Target extends AutoCloseable {
     /** Ends a load: makes the target equal to its rows, and changes only those that differ. */
     void publish(ViewVersion version) throws TargetException;
 
-    /** Checks, without writing, that the target still is as this connection left it. */
-    void verify() throws TargetException;
+    /**
+     * Checks, without writing, that the target still is as this connection left it.
+     *
+     * @param isLoaded whether it is taken to show a version, so that its rows matter too
+     */
+    void verify(boolean isLoaded) throws TargetException;
 
     /** Adds bytes that two rows share exactly if the target takes them to have one key. It doesn't block, and any thread may call it. */
     RowBuilder addKey(RowReader row, RowBuilder out);

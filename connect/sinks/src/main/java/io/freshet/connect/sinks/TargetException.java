@@ -12,7 +12,7 @@ public final class TargetException extends Exception {
         SILENT,
         /** The progress is not as this connection left it: another has claimed the target, or it has lost commits. */
         MOVED,
-        /** Two rows would have had one key. */
+        /** Two rows would have had one key, or one value of another unique index. */
         DUPLICATE_KEY,
         /** The rows are not those that the progress says. */
         DIVERGED,
@@ -31,8 +31,12 @@ public final class TargetException extends Exception {
         return kind;
     }
 
-    String reason() {
+    public String reason() {
         return String.valueOf(getMessage());
+    }
+
+    public static TargetException refusal(String reason) {
+        return new TargetException(Kind.REFUSED, reason);
     }
 
     static TargetException repeatedRow() {

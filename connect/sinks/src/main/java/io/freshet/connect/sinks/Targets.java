@@ -5,7 +5,7 @@ import io.freshet.sql.ast.SinkStatement;
 import java.time.Duration;
 import java.util.Map;
 
-/** Every kind of target. No method blocks. */
+/** Every kind of target. */
 public interface Targets {
     /** Reads a statement's options and seals their passwords, or refuses them with a {@code SqlException}. */
     SinkDef.Destination parse(SinkStatement.Into kind, Map<String, String> options);
@@ -16,4 +16,10 @@ public interface Targets {
      * @param patience how long the server may stay silent when it owes an answer
      */
     Target open(SinkDef.Destination destination, SinkColumns columns, Duration patience);
+
+    /**
+     * Fences a sink that has ended, ends its transaction and throws away its unfinished load, unless a later sink has claimed the target.
+     * It makes nothing that is missing. Unlike the other methods, it blocks.
+     */
+    void release(SinkDef.Destination destination, Holder released, Duration patience) throws TargetException;
 }

@@ -34,16 +34,26 @@ final class HeldRecords {
 
     /** Forgets a key, and says whether it had this value. */
     boolean remove(int partition, byte[] key, byte[] value) {
+        byte[] held = take(partition, key);
+        return held.length > 0 && Arrays.equals(held, digest(value));
+    }
+
+    /** Forgets a key, and says whether it had any value. */
+    boolean forget(int partition, byte[] key) {
+        return take(partition, key).length > 0;
+    }
+
+    private byte[] take(int partition, byte[] key) {
         byte[] entry = entryOf(partition, key);
         byte[] held = recent.get(entry);
         if (held == null && spilled != null) {
             held = spilled.get(entry);
         }
         if (held == null) {
-            return false;
+            return ABSENT;
         }
         set(entry, ABSENT);
-        return Arrays.equals(held, digest(value));
+        return held;
     }
 
     /** Visits each key that is left, with its partition. */

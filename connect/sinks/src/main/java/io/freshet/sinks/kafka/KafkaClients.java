@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients of one connection. One thread at a time uses them, and any may close them. */
 final class KafkaClients {
-    /** A transaction may hold a whole view's difference. A successor aborts one at once, so this matters only if there is none. */
+    /** A transaction may hold a whole view's difference. A successor or a release aborts one at once. */
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(10);
     /** Time enough to abort an open transaction, which would hold the topic's consumers up. */
     private static final Duration GOODBYE = Duration.ofSeconds(2);
@@ -90,6 +90,13 @@ final class KafkaClients {
         Producer<byte[], byte[]> opened =
                 new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         producer = opened;
+        return opened;
+    }
+
+    /** This fences every earlier producer of the topic, and ends its transaction. */
+    Producer<byte[], byte[]> openFencingProducer() throws TargetException {
+        Producer<byte[], byte[]> opened = openProducer();
+        opened.initTransactions();
         return opened;
     }
 

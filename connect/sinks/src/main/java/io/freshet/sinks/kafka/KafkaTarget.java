@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.connect.sinks.Holder;
 import io.freshet.connect.sinks.KeyedChanges;
+import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.Staged;
 import io.freshet.connect.sinks.Target;
@@ -14,12 +15,12 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Scratch;
-import io.freshet.expr.TypeKind;
-import io.freshet.plan.ColumnDef;
 import io.freshet.plan.JsonRows;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -36,18 +37,20 @@ public final class KafkaTarget implements Target {
     private final SinkDef.Topic destination;
     private final KafkaClients clients;
     private final Scratch scratch;
-    private final int[] keyPlaces;
-    /** Whether two keys have the same JSON exactly when they have the same encoding. */
-    private final boolean hasPlainKey;
-
-    private final JsonRows keys;
+    private final RecordKeys keys;
     private final JsonRows values;
     private @Nullable Claimed claimed;
-    /** During a load, the topic's keys that it has not come to. */
-    private @Nullable HeldRecords held;
+    private @Nullable Load load;
 
     /** @param progress as the claim wrote it */
-    private record Claimed(TopicAdmin admin, TopicDescription topic, TopicWriter writer, TopicProgress progress) {}
+    private record Claimed(TopicAdmin admin, TopicDescription topic, TopicWriter writer, TopicProgress progress) {
+        int partitionOf(byte[] key) {
+            return RecordKeys.partitionOf(key, progress.partitions());
+        }
+    }
+
+    /** @param held the sinks' keys in the topic that the load has not come to */
+    private record Load(TopicContents contents, HeldRecords held) {}
 
     @FunctionalInterface
     private interface Body {
@@ -59,20 +62,20 @@ public final class KafkaTarget implements Target {
         this.destination = destination;
         this.clients = new KafkaClients(destination, config, patience);
         this.scratch = scratch;
-        this.keyPlaces = columns.key().stream().mapToInt(Integer::intValue).toArray();
-        this.hasPlainKey = columns.ofKey().stream()
-                .map(ColumnDef::type)
-                .allMatch(type -> type.hasUniqueEncoding() && !type.isArray() && type.kind() != TypeKind.JSONB);
-        this.keys = new JsonRows(columns.ofKey());
+        this.keys = new RecordKeys(columns);
         this.values = new JsonRows(columns.all());
     }
 
     @Override
-    public Inspection prepare() throws TargetException {
+    public Inspection prepare(Holder holder) throws TargetException {
         return clients.use(() -> {
             TopicAdmin admin = clients.openAdmin();
-            TopicProgress last = inspect(admin, admin.require(), false);
-            return new Inspection(destination, last == null ? null : last.holder());
+            TopicDescription topic = admin.require();
+            TopicProgress last = admin.readProgress(false);
+            TopicSurvey survey = TopicSurvey.of(
+                    admin, topic, last, admin.stableEnds(TopicAdmin.partitionsOf(topic)), holder, keys, scratch);
+            admin.requireProgress();
+            return new Inspection(destination, last == null ? null : last.holder(), survey.isNew());
         });
     }
 
@@ -84,42 +87,31 @@ public final class KafkaTarget implements Target {
         });
     }
 
-    /** Its pieces are records like any other, and the progress says that they are not all. */
     @Override
-    public void abandonLoad(Holder holder) {}
-
-    @Override
-    public Claim claim(Holder holder) throws TargetException {
+    public Claim claim(Holder holder, Permit permit) throws TargetException {
         return clients.use(() -> {
             TopicAdmin admin = clients.openAdmin();
-            TopicDescription topic = admin.require();
             // Only the second reading decides. The first spares a rightful holder from being fenced.
-            TopicProgress last = inspect(admin, topic, false);
+            TopicProgress last = admin.readProgress(false);
             if (last != null && last.holder().outranks(holder)) {
                 return new Outranked(last.holder());
             }
-            Producer<byte[], byte[]> producer = clients.openProducer();
-            // This fences every earlier producer of the topic, and ends its transaction.
-            producer.initTransactions();
-            last = inspect(admin, topic, true);
+            permit.require();
+            admin.requireProgress();
+            Producer<byte[], byte[]> producer = clients.openFencingProducer();
+            admin.abortHanging(producer, List.of(admin.progress()));
+            last = admin.readProgress(true);
             if (last != null && last.holder().outranks(holder)) {
                 return new Outranked(last.holder());
             }
-            Map<TopicPartition, Long> ends = admin.ends(topic);
-            TopicProgress progress = last != null
-                            && holder.continues(last.holder())
-                            && isIntact(last, ends)
-                            && !admin.hasRecords(last.offsets(), ends)
-                    ? last.heldBy(holder)
-                    : new TopicProgress(
-                            null,
-                            last != null && last.complete(),
-                            0,
-                            holder,
-                            topic.topicId().toString(),
-                            topic.partitions().size(),
-                            Map.of());
-            TopicWriter writer = new TopicWriter(producer, topic, ends);
+            permit.require();
+            TopicDescription topic = admin.require();
+            admin.abortHanging(producer, TopicAdmin.partitionsOf(topic));
+            Map<TopicPartition, Long> ends = new HashMap<>(admin.ends(TopicAdmin.partitionsOf(topic)));
+            TopicProgress progress = TopicSurvey.of(admin, topic, last, ends, holder, keys, scratch)
+                    .progress();
+            ends.putAll(admin.ends(List.of(admin.progress())));
+            TopicWriter writer = new TopicWriter(producer, topic.name(), ends, progress.offsets(), permit);
             writer.commit(progress);
             claimed = new Claimed(admin, topic, writer, progress);
             return new Granted(progress.shown(), null, false);
@@ -131,12 +123,12 @@ public final class KafkaTarget implements Target {
         use(claim -> {
             byte[] frontier = headerOf(version);
             changes.<RuntimeException>forEach((operation, row) -> {
-                byte[] key = keyOf(row);
+                byte[] key = keys.of(row);
                 claim.writer()
                         .send(
-                                claim.writer().partitionOf(key),
+                                claim.partitionOf(key),
                                 key,
-                                operation == KeyedChanges.Operation.DELETE ? null : json(values, row),
+                                operation == KeyedChanges.Operation.DELETE ? null : valueOf(row),
                                 frontier);
             });
             claim.writer().commit(claim.progress().showing(version));
@@ -146,15 +138,16 @@ public final class KafkaTarget implements Target {
     @Override
     public void stage(List<RowBatch> rows, boolean isFirst, Staged progress) throws TargetException {
         use(claim -> {
-            held = isFirst ? readTopic(claim) : Check.notNull(held, "a load");
+            load = isFirst ? readTopic(claim) : Check.notNull(load, "a load");
             byte[] frontier = headerOf(progress.version());
             RowReader row = new RowReader();
             for (RowBatch batch : rows) {
                 for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
-                    byte[] key = keyOf(row.wrap(entry));
-                    byte[] value = json(values, row);
-                    int partition = claim.writer().partitionOf(key);
-                    if (!held.remove(partition, key, value)) {
+                    byte[] key = keys.of(row.wrap(entry));
+                    byte[] value = valueOf(row);
+                    int partition = claim.partitionOf(key);
+                    if (!load.held().remove(partition, key, value)) {
+                        load.contents().overwrite(partition, key);
                         claim.writer().send(partition, key, value, frontier);
                     }
                 }
@@ -168,38 +161,40 @@ public final class KafkaTarget implements Target {
     @Override
     public void publish(ViewVersion version) throws TargetException {
         use(claim -> {
+            Load ending = Check.notNull(load, "a load");
+            load = null;
+            if (ending.contents().hasForeignValues()) {
+                throw TargetException.refusal(TopicSurvey.FOREIGN_RECORDS);
+            }
             byte[] frontier = headerOf(version);
-            Check.notNull(held, "a load")
-                    .forEach((key, partition) -> claim.writer().send(partition, key, null, frontier));
-            held = null;
+            ending.held().forEach((key, partition) -> claim.writer().send(partition, key, null, frontier));
             claim.writer().commit(claim.progress().showing(version));
         });
     }
 
     @Override
-    public void verify() throws TargetException {
+    public void verify(boolean isLoaded) throws TargetException {
         use(claim -> {
-            TopicDescription now = claim.admin()
-                    .describe(destination.name())
+            TopicAdmin admin = claim.admin();
+            TopicDescription now = admin.describe(destination.name())
                     .filter(found -> found.topicId().equals(claim.topic().topicId()))
-                    .orElse(null);
-            if (now == null
-                    || !isIntact(
-                            claim.progress().endingAt(claim.writer().ends()),
-                            claim.admin().ends(now))) {
-                throw new TargetException(
-                        TargetException.Kind.MOVED, "the topic was deleted, has lost records, or has more partitions");
-            }
-            // The last transaction's marker follows its progress, and nothing else may.
-            if (claim.admin().progressEnd() > claim.writer().progressOffset() + 2) {
-                throw new TargetException(TargetException.Kind.MOVED, "the topic was claimed by another");
+                    .orElseThrow(TopicWriter::moved);
+            List<TopicPartition> partitions = new ArrayList<>(TopicAdmin.partitionsOf(now));
+            partitions.add(admin.progress());
+            if (keys.isOutdated()
+                    || !admin.hasProgressTopic()
+                    || !claim.writer().accountsFor(admin.ends(partitions))
+                    || !new TopicProgress.Layout(admin.starts(now), keys.marksJsonNulls())
+                            .equals(claim.progress().layout())
+                    || admin.expires()) {
+                throw TopicWriter.moved();
             }
         });
     }
 
     @Override
     public RowBuilder addKey(RowReader row, RowBuilder out) {
-        return hasPlainKey ? row.project(keyPlaces, out) : out.addBytes(keyOf(row));
+        return keys.addIdentity(row, out);
     }
 
     @Override
@@ -207,40 +202,17 @@ public final class KafkaTarget implements Target {
         clients.close();
     }
 
-    /** The last progress of this very topic, if it has any. */
-    private static @Nullable TopicProgress inspect(TopicAdmin admin, TopicDescription topic, boolean isFenced)
-            throws ExecutionException, InterruptedException, TargetException {
-        // A sink commits its claim before it sends a row, so emptiness must be asked first.
-        boolean isEmpty = admin.isEmpty(topic);
-        TopicProgress last = admin.readProgress(isFenced);
-        if (last != null && last.topicId().equals(topic.topicId().toString())) {
-            return last;
-        }
-        // A holder may have sent records to a topic that was made again, before it noticed.
-        if (!isEmpty && (last == null || admin.hasOthersRecords(topic, isFenced))) {
-            throw new TargetException(
-                    TargetException.Kind.REFUSED,
-                    "it has records that no sink wrote, whose keys would be deleted: use a new topic");
-        }
-        admin.requireProgress();
-        return null;
-    }
-
-    private static boolean isIntact(TopicProgress progress, Map<TopicPartition, Long> ends) {
-        return ends.size() == progress.partitions()
-                && ends.entrySet().stream()
-                        .allMatch(end -> end.getValue()
-                                >= progress.offsets().getOrDefault(end.getKey().partition(), 0L));
-    }
-
-    private HeldRecords readTopic(Claimed claim) throws ExecutionException, InterruptedException {
-        HeldRecords records = new HeldRecords(scratch);
-        claim.admin().readAll(claim.topic(), record -> {
+    private Load readTopic(Claimed claim) throws ExecutionException, InterruptedException {
+        List<TopicPartition> partitions = TopicAdmin.partitionsOf(claim.topic());
+        Load begun = new Load(new TopicContents(partitions.size(), scratch), new HeldRecords(scratch));
+        claim.admin().readAll(claim.admin().ends(partitions), record -> {
+            begun.contents().add(record);
             if (record.key() != null) {
-                records.put(record.partition(), record.key(), record.value());
+                begun.held()
+                        .put(record.partition(), record.key(), TopicContents.isSinks(record) ? record.value() : null);
             }
         });
-        return records;
+        return begun;
     }
 
     private void use(Body body) throws TargetException {
@@ -251,13 +223,8 @@ public final class KafkaTarget implements Target {
         });
     }
 
-    private byte[] keyOf(RowReader row) {
-        RowBuilder key = row.project(keyPlaces, new RowBuilder());
-        return json(keys, new RowReader().wrap(key.data(), 0, key.length()));
-    }
-
-    private static byte[] json(JsonRows form, RowReader row) {
-        return form.append(row, new StringBuilder()).toString().getBytes(UTF_8);
+    private byte[] valueOf(RowReader row) {
+        return values.append(row, new StringBuilder()).toString().getBytes(UTF_8);
     }
 
     private static byte[] headerOf(ViewVersion version) {

@@ -1,10 +1,14 @@
 package io.freshet.sinks.kafka;
 
 import io.freshet.connect.sinks.TargetException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -16,6 +20,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -28,10 +34,20 @@ final class TopicAdmin {
     private static final Duration POLL = Duration.ofMillis(20);
     /** A transaction's marker takes an offset too, and the last few transactions may have been aborted. */
     private static final int FIRST_TAIL = 16;
+
+    private static final Map<String, String> COMPACTED =
+            Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
     /** Only closed segments are compacted, and a progress topic gets many records a second. */
-    private static final String PROGRESS_SEGMENT_BYTES = Integer.toString(64 << 20);
+    private static final Map<String, String> PROGRESS_SETTINGS = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG,
+            TopicConfig.CLEANUP_POLICY_COMPACT,
+            TopicConfig.SEGMENT_BYTES_CONFIG,
+            Integer.toString(64 << 20));
+
+    private static final byte[] NO_ROWS_KEY = "{}".getBytes(StandardCharsets.UTF_8);
 
     private final Admin admin;
+    private final Retention retention;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final String topic;
     private final TopicPartition progress;
@@ -39,25 +55,48 @@ final class TopicAdmin {
 
     TopicAdmin(Admin admin, KafkaConsumer<byte[], byte[]> consumer, String topic, Duration patience) {
         this.admin = admin;
+        this.retention = new Retention(admin);
         this.consumer = consumer;
         this.topic = topic;
         this.progress = new TopicPartition(topic + TopicProgress.SUFFIX, 0);
         this.patience = patience;
     }
 
-    /** The topic, which is made, compacted and with the brokers' defaults, if it is missing. */
-    TopicDescription require() throws ExecutionException, InterruptedException {
-        return require(new NewTopic(topic, Optional.empty(), Optional.empty())
-                .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)));
+    static List<TopicPartition> partitionsOf(TopicDescription described) {
+        return described.partitions().stream()
+                .map(each -> new TopicPartition(described.name(), each.partition()))
+                .toList();
     }
 
+    TopicPartition progress() {
+        return progress;
+    }
+
+    boolean hasProgressTopic() throws ExecutionException, InterruptedException {
+        return describe(progress.topic()).isPresent();
+    }
+
+    /** The topic, which is made, compacted and with the brokers' defaults, if it is missing. */
+    TopicDescription require() throws ExecutionException, InterruptedException {
+        return require(new NewTopic(topic, Optional.empty(), Optional.empty()).configs(COMPACTED));
+    }
+
+    /** A progress that expires costs only a load. */
     void requireProgress() throws ExecutionException, InterruptedException {
-        var _ = require(new NewTopic(progress.topic(), Optional.of(1), Optional.empty())
-                .configs(Map.of(
-                        TopicConfig.CLEANUP_POLICY_CONFIG,
-                        TopicConfig.CLEANUP_POLICY_COMPACT,
-                        TopicConfig.SEGMENT_BYTES_CONFIG,
-                        PROGRESS_SEGMENT_BYTES)));
+        var _ = require(new NewTopic(progress.topic(), Optional.of(1), Optional.empty()).configs(PROGRESS_SETTINGS));
+        var _ = retention.keep(progress.topic(), PROGRESS_SETTINGS);
+    }
+
+    /** Refuses a topic whose records expire, unless it can be compacted instead. */
+    void requireKeeping() throws ExecutionException, InterruptedException, TargetException {
+        if (!retention.keep(topic, COMPACTED)) {
+            throw TargetException.refusal(
+                    "its records expire, and with them the rows that don't change: set its cleanup.policy to compact");
+        }
+    }
+
+    boolean expires() throws ExecutionException, InterruptedException {
+        return retention.expires(topic);
     }
 
     Optional<TopicDescription> describe(String name) throws ExecutionException, InterruptedException {
@@ -73,16 +112,55 @@ final class TopicAdmin {
     }
 
     /** The high watermarks. A consumer's own ends stop at any open transaction, and would hide what was committed after it. */
-    Map<TopicPartition, Long> ends(TopicDescription described) throws ExecutionException, InterruptedException {
-        return offsets(partitionsOf(described), OffsetSpec.latest());
+    Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions)
+            throws ExecutionException, InterruptedException {
+        return offsets(partitions, OffsetSpec.latest());
     }
 
-    long progressEnd() throws ExecutionException, InterruptedException {
-        return offsets(List.of(progress), OffsetSpec.latest()).getOrDefault(progress, 0L);
+    /** How far a consumer can read, which is to the first open transaction. */
+    Map<TopicPartition, Long> stableEnds(Collection<TopicPartition> partitions) {
+        return consumer.endOffsets(partitions);
     }
 
-    boolean isEmpty(TopicDescription described) throws ExecutionException, InterruptedException {
-        return offsets(partitionsOf(described), OffsetSpec.earliest()).equals(ends(described));
+    Map<Integer, Long> starts(TopicDescription described) throws ExecutionException, InterruptedException {
+        Map<Integer, Long> starts = new TreeMap<>();
+        offsets(partitionsOf(described), OffsetSpec.earliest())
+                .forEach((partition, start) -> starts.put(partition.partition(), start));
+        return starts;
+    }
+
+    /**
+     * A partition that has lost a marker takes its transaction to be open, and holds consumers up there, while the coordinator knows of
+     * none to end. The same producer's next marker ends it, so this aborts a record in each such partition.
+     *
+     * @param producer one that has just fenced the others
+     */
+    void abortHanging(Producer<byte[], byte[]> producer, Collection<TopicPartition> partitions)
+            throws ExecutionException, InterruptedException {
+        List<TopicPartition> hanging = withOpenTransactions(partitions);
+        if (hanging.isEmpty()) {
+            return;
+        }
+        producer.beginTransaction();
+        for (TopicPartition partition : hanging) {
+            producer.send(new ProducerRecord<>(partition.topic(), partition.partition(), NO_ROWS_KEY, null))
+                    .get();
+        }
+        producer.abortTransaction();
+        for (long start = System.nanoTime(); !withOpenTransactions(hanging).isEmpty(); Thread.sleep(POLL)) {
+            if (System.nanoTime() - start > patience.toNanos()) {
+                throw unreadable();
+            }
+        }
+    }
+
+    private List<TopicPartition> withOpenTransactions(Collection<TopicPartition> partitions)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Long> ends = ends(partitions);
+        return stableEnds(partitions).entrySet().stream()
+                .filter(stable -> stable.getValue() < ends.getOrDefault(stable.getKey(), 0L))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /**
@@ -92,13 +170,11 @@ final class TopicAdmin {
      */
     @Nullable
     TopicProgress readProgress(boolean isFenced) throws ExecutionException, InterruptedException, TargetException {
-        if (describe(progress.topic()).isEmpty()) {
+        if (!hasProgressTopic()) {
             return null;
         }
-        long from = isFenced
-                ? progressEnd()
-                : consumer.endOffsets(List.of(progress)).getOrDefault(progress, 0L);
-        Map<TopicPartition, Long> ends = Map.of(progress, from);
+        Map<TopicPartition, Long> ends = isFenced ? ends(List.of(progress)) : stableEnds(List.of(progress));
+        long from = ends.getOrDefault(progress, 0L);
         AtomicReference<byte @Nullable []> last = new AtomicReference<>();
 
         consumer.assign(ends.keySet());
@@ -111,26 +187,25 @@ final class TopicAdmin {
         return value == null ? null : TopicProgress.parse(value);
     }
 
-    /** Whether any record has been committed beyond these offsets, as when the progress topic has lost its end. */
-    boolean hasRecords(Map<Integer, Long> after, Map<TopicPartition, Long> ends) {
+    /**
+     * Whether each partition's last committed record ends just at its offset, and a partition without an offset has none. A partition's
+     * length would not do: aborted records can make up for lost ones, and a lost marker undoes a record that is still there.
+     */
+    boolean endsAt(Map<Integer, Long> offsets, Map<TopicPartition, Long> ends) {
+        if (ends.entrySet().stream()
+                .anyMatch(end ->
+                        end.getValue() < offsets.getOrDefault(end.getKey().partition(), 0L))) {
+            return false;
+        }
         consumer.assign(ends.keySet());
-        ends.keySet().forEach(partition -> consumer.seek(partition, after.getOrDefault(partition.partition(), 0L)));
-        return readUntil(ends, _ -> true);
+        ends.keySet()
+                .forEach(partition -> consumer.seek(partition, offsets.getOrDefault(partition.partition(), 1L) - 1));
+        Map<Integer, Long> unseen = new HashMap<>(offsets);
+        return !readUntil(ends, record -> !unseen.remove(record.partition(), record.offset() + 1)) && unseen.isEmpty();
     }
 
-    /** Whether anybody but a sink has committed a record. See {@link #readProgress} for how far it reads. */
-    boolean hasOthersRecords(TopicDescription described, boolean isFenced)
-            throws ExecutionException, InterruptedException {
-        Map<TopicPartition, Long> ends = isFenced ? ends(described) : consumer.endOffsets(partitionsOf(described));
-        consumer.assign(ends.keySet());
-        consumer.seekToBeginning(ends.keySet());
-        return readUntil(ends, record -> record.headers().lastHeader(TopicWriter.FRONTIER_HEADER) == null);
-    }
-
-    /** Visits every committed record of the topic. */
-    void readAll(TopicDescription described, Consumer<ConsumerRecord<byte[], byte[]>> visitor)
-            throws ExecutionException, InterruptedException {
-        Map<TopicPartition, Long> ends = ends(described);
+    /** Visits every committed record, at least up to these ends. */
+    void readAll(Map<TopicPartition, Long> ends, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
         consumer.assign(ends.keySet());
         consumer.seekToBeginning(ends.keySet());
         readTo(ends, visitor);
@@ -157,11 +232,14 @@ final class TopicAdmin {
             if (left < before) {
                 movedAt = System.nanoTime();
             } else if (System.nanoTime() - movedAt > patience.toNanos()) {
-                throw new TimeoutException(
-                        "the topic can't be read to its end: another producer's transaction may be open");
+                throw unreadable();
             }
         }
         return false;
+    }
+
+    private static TimeoutException unreadable() {
+        return new TimeoutException("the topic can't be read to its end: another producer's transaction may be open");
     }
 
     private long unread(Map<TopicPartition, Long> ends) {
@@ -195,13 +273,7 @@ final class TopicAdmin {
         }
     }
 
-    private static List<TopicPartition> partitionsOf(TopicDescription described) {
-        return described.partitions().stream()
-                .map(each -> new TopicPartition(described.name(), each.partition()))
-                .toList();
-    }
-
-    private Map<TopicPartition, Long> offsets(List<TopicPartition> partitions, OffsetSpec which)
+    private Map<TopicPartition, Long> offsets(Collection<TopicPartition> partitions, OffsetSpec which)
             throws ExecutionException, InterruptedException {
         return admin
                 .listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> which)))

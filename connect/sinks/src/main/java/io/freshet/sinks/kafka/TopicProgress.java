@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.connect.sinks.Holder;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param frontier what the topic's records add up to; null during a first load, and while that is not known
  * @param complete whether the first load has ended
  * @param topicId tells the topic from an earlier one of its name
- * @param offsets where the sink's records end in each partition. A partition that is shorter has lost some.
+ * @param partitions how many of the topic's partitions its keys are spread over
+ * @param offsets where the last committed record ends, in each partition that has one
+ * @param layout null if 0.4.0 wrote it, whose offsets don't show every loss
  */
 record TopicProgress(
         @Nullable String frontier,
@@ -28,7 +31,8 @@ record TopicProgress(
         Holder holder,
         String topicId,
         int partitions,
-        Map<Integer, Long> offsets) {
+        Map<Integer, Long> offsets,
+        @Nullable Layout layout) {
     /** A progress topic's name is its topic's, and then this. */
     static final String SUFFIX = ".freshet-progress";
 
@@ -37,13 +41,29 @@ record TopicProgress(
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
+    /**
+     * What must stay the same from one load to the next.
+     *
+     * @param starts where each partition begins
+     * @param marksJsonNulls see {@link RecordKeys}
+     */
+    record Layout(Map<Integer, Long> starts, boolean marksJsonNulls) {}
+
+    /** That of a topic which no sink has claimed. */
+    static TopicProgress none(Holder holder) {
+        return new TopicProgress(null, false, 0, holder, "", 0, Map.of(), null);
+    }
+
     static TopicProgress parse(byte[] value) throws TargetException {
         try {
-            return JSON.readValue(value, TopicProgress.class);
-        } catch (IOException e) {
-            throw new TargetException(
-                    TargetException.Kind.REFUSED, "its progress topic ends in a record that no sink wrote");
+            if (JSON.readTree(value) instanceof ObjectNode fields) {
+                fields.putIfAbsent("layout", fields.nullNode());
+                return JSON.treeToValue(fields, TopicProgress.class);
+            }
+        } catch (IOException _) {
+            // It is refused like any other JSON.
         }
+        throw TargetException.refusal("its progress topic ends in a record that no sink wrote");
     }
 
     byte[] toBytes() {
@@ -57,14 +77,14 @@ record TopicProgress(
 
     TopicProgress showing(ViewVersion version) {
         return new TopicProgress(
-                version.frontier().toString(), true, version.moment(), holder, topicId, partitions, offsets);
+                version.frontier().toString(), true, version.moment(), holder, topicId, partitions, offsets, layout);
     }
 
     TopicProgress heldBy(Holder other) {
-        return new TopicProgress(frontier, complete, moment, other, topicId, partitions, offsets);
+        return new TopicProgress(frontier, complete, moment, other, topicId, partitions, offsets, layout);
     }
 
     TopicProgress endingAt(Map<Integer, Long> ends) {
-        return new TopicProgress(frontier, complete, moment, holder, topicId, partitions, ends);
+        return new TopicProgress(frontier, complete, moment, holder, topicId, partitions, ends, layout);
     }
 }

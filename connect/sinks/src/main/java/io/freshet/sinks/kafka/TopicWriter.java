@@ -2,46 +2,64 @@ package io.freshet.sinks.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.TargetException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** The transactions of a producer that has been initialised. */
+/**
+ * The transactions of a producer that has been initialised. It accounts for every offset: each record takes one, and so does the marker
+ * that ends a transaction in a partition. So a loss shows, and so does anybody else's record.
+ */
 final class TopicWriter {
     static final String FRONTIER_HEADER = "freshet.frontier";
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
-    private final int partitions;
-    /** Where the sink's records end in each partition. The producer's thread adds to it. */
-    private final Map<Integer, Long> ends = new ConcurrentHashMap<>();
+    private final Permit permit;
+    /** The offset that is due next in each partition, also of the progress. The producer's thread adds to this and the next two. */
+    private final Map<TopicPartition, Long> due;
+
+    private final Map<Integer, Long> recordEnds;
+    private final Set<TopicPartition> written = ConcurrentHashMap.newKeySet();
+    /** Those of the last transaction, whose markers are written just after its commit has returned. */
+    private Set<TopicPartition> awaitingMarkers = Set.of();
 
     private volatile @Nullable Exception failure;
-    private volatile boolean hasLostRecords;
+    private volatile boolean isOutOfStep;
     private boolean isInTransaction;
-    private long progressOffset;
 
-    TopicWriter(Producer<byte[], byte[]> producer, TopicDescription topic, Map<TopicPartition, Long> claimedAt) {
+    /**
+     * @param ends the high watermarks
+     * @param recordEnds as {@link TopicProgress#offsets}
+     */
+    TopicWriter(
+            Producer<byte[], byte[]> producer,
+            String topic,
+            Map<TopicPartition, Long> ends,
+            Map<Integer, Long> recordEnds,
+            Permit permit) {
         this.producer = producer;
-        this.topic = topic.name();
-        this.partitions = topic.partitions().size();
-        claimedAt.forEach((partition, end) -> ends.put(partition.partition(), end));
+        this.topic = topic;
+        this.permit = permit;
+        this.due = new ConcurrentHashMap<>(ends);
+        this.recordEnds = new ConcurrentHashMap<>(recordEnds);
     }
 
-    /** As Kafka's own partitioner chooses, but among the partitions that there were at the claim: a key moves only in a load. */
-    int partitionOf(byte[] key) {
-        return Utils.toPositive(Utils.murmur2(key)) % partitions;
+    static TargetException moved() {
+        return new TargetException(
+                TargetException.Kind.MOVED,
+                "the topic was claimed by another, has lost or gained records, or was altered or deleted");
     }
 
     /** A null value is a tombstone. */
@@ -55,33 +73,34 @@ final class TopicWriter {
     /** Commits what has been sent, together with the progress. */
     void commit(TopicProgress progress) throws ExecutionException, InterruptedException, TargetException {
         begin();
-        producer.flush();
-        if (failure != null) {
-            throw new ExecutionException(failure);
-        }
-        if (hasLostRecords) {
-            throw new TargetException(TargetException.Kind.DIVERGED, "a partition has lost records");
-        }
-        Future<RecordMetadata> written = producer.send(new ProducerRecord<>(
-                topic + TopicProgress.SUFFIX,
-                0,
-                topic.getBytes(UTF_8),
-                progress.endingAt(ends()).toBytes()));
+        flush();
+        Future<RecordMetadata> stored = producer.send(
+                new ProducerRecord<>(
+                        topic + TopicProgress.SUFFIX,
+                        0,
+                        topic.getBytes(UTF_8),
+                        progress.endingAt(new TreeMap<>(recordEnds)).toBytes()),
+                this::onAnswer);
         // The client's commit has been seen to overtake a record that was sent just before it: see journal/sinks.md.
-        producer.flush();
-        long offset = written.get().offset();
+        flush();
+        var _ = stored.get();
+        permit.require();
         producer.commitTransaction();
         isInTransaction = false;
-        progressOffset = offset;
+        awaitingMarkers = Set.copyOf(written);
+        written.clear();
+        awaitingMarkers.forEach(partition -> due.merge(partition, 1L, Long::sum));
     }
 
-    /** That of the last progress that it committed. */
-    long progressOffset() {
-        return progressOffset;
-    }
-
-    Map<Integer, Long> ends() {
-        return new TreeMap<>(ends);
+    /** Whether partitions with these high watermarks have just what it knows of. A marker may be missing only at the first asking. */
+    boolean accountsFor(Map<TopicPartition, Long> ends) {
+        Set<TopicPartition> excused = awaitingMarkers;
+        awaitingMarkers = Set.of();
+        return ends.keySet().equals(due.keySet())
+                && ends.entrySet().stream().allMatch(end -> {
+                    long missing = due.getOrDefault(end.getKey(), 0L) - end.getValue();
+                    return missing == 0 || (missing == 1 && excused.contains(end.getKey()));
+                });
     }
 
     private void begin() {
@@ -91,14 +110,28 @@ final class TopicWriter {
         }
     }
 
-    private void onAnswer(RecordMetadata written, @Nullable Exception error) {
+    private void flush() throws ExecutionException, TargetException {
+        producer.flush();
+        if (failure != null) {
+            throw new ExecutionException(failure);
+        }
+        if (isOutOfStep) {
+            throw moved();
+        }
+    }
+
+    private void onAnswer(RecordMetadata record, @Nullable Exception error) {
         if (error != null) {
             failure = Objects.requireNonNullElse(failure, error);
-        } else if (written.hasOffset()) {
-            Long before = ends.put(written.partition(), written.offset() + 1);
-            if (before != null && written.offset() < before) {
-                hasLostRecords = true;
-            }
+            return;
+        }
+        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+        written.add(partition);
+        if (!Objects.equals(due.put(partition, record.offset() + 1), record.offset())) {
+            isOutOfStep = true;
+        }
+        if (record.topic().equals(topic)) {
+            recordEnds.put(record.partition(), record.offset() + 1);
         }
     }
 }

@@ -9,6 +9,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
 import io.freshet.sinks.postgres.TargetConnection.Write;
 import io.freshet.sinks.postgres.TargetTable.Column;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one transaction's changes into statements over arrays. A small transaction takes one round trip, and its commit another. */
+/** Turns one transaction's changes into statements over arrays. A small transaction's take one round trip. */
 final class ChangeWriter {
     private static final int MOST_ROWS = 5000;
     private static final int MOST_CHARACTERS = 1 << 20;
@@ -33,6 +34,7 @@ final class ChangeWriter {
     private final List<ValueType> types;
     private final Map<Group, List<Texts>> groups = new LinkedHashMap<>();
     private @Nullable Write progress;
+    private Digest gained = Digest.NONE;
     private int rows;
     private long characters;
 
@@ -66,13 +68,13 @@ final class ChangeWriter {
     void flush() throws SQLException, TargetException {
         List<Write> writes = new ArrayList<>();
         if (progress != null) {
-            writes.add(new Write(table.lock(), List.of(), 0));
+            table.preamble().forEach(statement -> writes.add(new Write(statement, List.of(), 0)));
             writes.add(progress);
         }
         groups.entrySet().stream()
                 .sorted(Comparator.comparing(entry -> entry.getKey().operation()))
                 .forEach(entry -> writes.add(write(entry.getKey(), entry.getValue())));
-        int failed = writes.isEmpty() ? -1 : connection.write(writes);
+        int failed = writes.isEmpty() ? -1 : connection.write(writes, this::count);
         if (failed >= 0) {
             throw writes.get(failed).equals(progress)
                     ? ProgressRow.moved()
@@ -85,29 +87,61 @@ final class ChangeWriter {
         characters = 0;
     }
 
+    /** What the rows that have been flushed add to the table's digest. */
+    Digest gained() {
+        return gained;
+    }
+
+    static TargetException alteredValue() {
+        return TargetException.refusal(
+                "it doesn't keep a value as it is given: a text is too long for its column, or a trigger changes it");
+    }
+
+    private void count(ResultSet result) throws SQLException, TargetException {
+        if (!result.getBoolean(2)) {
+            throw alteredValue();
+        }
+        gained = gained.plus(Digest.read(result, 3)).minus(Digest.read(result, 6));
+    }
+
     private List<Column> columnsOf(Operation operation) {
         return operation == Operation.DELETE ? key : table.columns();
     }
 
+    /** Its query gives the number of rows, whether they were stored as given, and the digests of the new rows and of the old. */
     private Write write(Group group, List<Texts> texts) {
         List<Column> columns = columnsOf(group.operation());
-        String given = "unnest(" + list(columns, ", ", _ -> "?::text[]") + ") given("
-                + list(columns, ", ", column -> "c" + column.place()) + ")";
+        String given = "WITH given(" + list(columns, ", ", column -> "c" + column.place())
+                + ") AS (SELECT * FROM unnest(" + list(columns, ", ", _ -> "?::text[]") + "))";
         String match = list(
                 key,
                 " AND ",
                 column -> "t." + column.name()
                         + (group.nullKeys().contains(column) ? " IS NULL" : " = " + value(column)));
-        String sql = switch (group.operation()) {
-            case DELETE -> "DELETE FROM " + table.quoted() + " t USING " + given + " WHERE " + match;
+        String hashes = Digest.hashesOf(table, "t");
+        String none = "SELECT 0::int8 AS k, 0::int8 AS v WHERE false";
+        String before = switch (group.operation()) {
+            case DELETE -> "DELETE FROM " + table.quoted() + " t USING given WHERE " + match + " RETURNING " + hashes;
+            case UPDATE -> "SELECT " + hashes + " FROM " + table.quoted() + " t, given WHERE " + match;
+            case INSERT -> none;
+        };
+        String after = switch (group.operation()) {
+            case DELETE -> none;
             case UPDATE ->
                 "UPDATE " + table.quoted() + " t SET "
-                        + list(columns, ", ", column -> column.name() + " = " + value(column)) + " FROM " + given
-                        + " WHERE " + match;
+                        + list(columns, ", ", column -> column.name() + " = " + value(column)) + " FROM given WHERE "
+                        + match + " RETURNING " + hashes;
             case INSERT ->
-                "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT "
-                        + list(columns, ", ", ChangeWriter::value) + " FROM " + given;
+                "INSERT INTO " + table.quoted() + " AS t (" + table.columnNames() + ") SELECT "
+                        + list(columns, ", ", ChangeWriter::value) + " FROM given RETURNING " + hashes;
         };
+        String verdict = group.operation() == Operation.DELETE
+                ? "lost.n, true"
+                : "made.n, made.v = (SELECT sum("
+                        + Digest.hashOf(columns.stream().map(ChangeWriter::value)) + ") FROM given)";
+        String sql = given + ", old_rows AS (" + before + "), new_rows AS (" + after + ") SELECT " + verdict
+                + ", made.*, lost.* FROM (" + Digest.sumOf("new_rows") + ") made, (" + Digest.sumOf("old_rows")
+                + ") lost";
         List<Object> arrays = new ArrayList<>();
         for (Column column : columns) {
             @Nullable String[] values = new @Nullable String[texts.size()];
@@ -120,6 +154,6 @@ final class ChangeWriter {
     }
 
     private static String value(Column column) {
-        return "given.c" + column.place() + "::" + column.type();
+        return "given.c" + column.place() + "::" + column.exactType();
     }
 }

@@ -14,93 +14,117 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** A table's row in {@code freshet_progress}, which is in the same schema. */
+/** A table's row in {@code freshet_progress}, which is in the same schema. It outlasts the table, and so does its holder's rank. */
 final class ProgressRow {
     static final String TABLE = "freshet_progress";
 
-    /** It changes when the table or one of its partitions is truncated, rewritten or made again. */
-    private static final String STORAGE = """
-            (SELECT coalesce(pg_relation_filenode(t)::int8, (SELECT sum(pg_relation_filenode(relid)::int8)::int8 FROM pg_partition_tree(t)), 0)
-            FROM to_regclass(?) t)""";
+    private static final String COLUMNS = """
+            frontier text, moment int8, written regclass, storage int8,
+            cluster int8, sink int8, epoch int8, token int8, stamp int8 NOT NULL DEFAULT 0,
+            staged_frontier text, staged_moment int8, staged_rows int8, staged_digest int8""";
 
     /**
      * What the row says.
      *
      * @param holder null until the first claim
-     * @param shown null also if the table's storage is no longer the one that was written
+     * @param moment that of the last version that was shown
+     * @param isOfThisTable whether a sink has filled this very table, and not an earlier one of its name. A {@code regclass} follows a
+     *     table through a rewrite, and through a dump.
+     * @param storage as {@link TableLayout#storage}, when it was last claimed
      */
     record Contents(
             @Nullable Holder holder,
-            long stamp,
             @Nullable ViewVersion shown,
-            @Nullable Staged staged) {}
+            long moment,
+            boolean isOfThisTable,
+            long storage,
+            @Nullable Staged staged) {
+        static final Contents NONE = new Contents(null, null, 0, false, 0, null);
+    }
 
     private final TargetConnection connection;
-    private final String progress;
+    private final NoteTable notes;
     private final String table;
     private final String name;
     /** Each write replaces it. A claim draws it at random, so none comes twice even if the server loses commits. */
     private long stamp;
 
-    ProgressRow(TargetConnection connection, String schema, String name) {
+    ProgressRow(TargetConnection connection, String schema, String name) throws SQLException {
         this.connection = connection;
-        this.progress = TargetTable.quoted(schema, TABLE);
+        this.notes = new NoteTable(connection, schema, TABLE);
         this.table = TargetTable.quoted(schema, name);
         this.name = name;
     }
 
-    /** Gives a table that is new to sinks a row that nobody has claimed. */
-    void create() throws SQLException {
-        if (!TargetTable.exists(progress, connection)) {
-            connection.execute("CREATE TABLE " + progress + """
-                     (table_name text PRIMARY KEY, frontier text, moment int8, written regclass, storage int8,
-                    cluster int8, sink int8, epoch int8, token int8, stamp int8 NOT NULL DEFAULT 0,
-                    staged_frontier text, staged_moment int8, staged_rows int8, staged_digest int8)""");
+    static TargetException moved() {
+        return new TargetException(
+                TargetException.Kind.MOVED,
+                "the table was claimed by another, has lost commits, or was truncated or altered");
+    }
+
+    String table() {
+        return notes.quoted();
+    }
+
+    /** Gives a table that is new to sinks a row that nobody has claimed. It commits. */
+    void require() throws SQLException {
+        notes.require(COLUMNS);
+        // An insert would wait for a holder's open transaction, even to do nothing.
+        if (read().isEmpty()) {
+            var _ = connection.query(
+                    "INSERT INTO " + table() + " (table_name) VALUES (?) ON CONFLICT DO NOTHING RETURNING 1",
+                    _ -> true,
+                    name);
+            connection.commit();
         }
-        var _ = connection.query(
-                "INSERT INTO " + progress
-                        + " (table_name) VALUES (?) ON CONFLICT (table_name) DO UPDATE SET epoch = NULL, frontier = NULL, written = NULL, stamp = 0 RETURNING 1",
-                _ -> true,
-                name);
     }
 
     Optional<Contents> read() throws SQLException {
-        return TargetTable.exists(progress, connection) ? select("") : Optional.empty();
-    }
-
-    /**
-     * Whether a load has filled this very table, and not an earlier one of its name. A {@code regclass} follows a table through a
-     * rewrite, and through a dump.
-     */
-    boolean isOfThisTable() throws SQLException {
-        return TargetTable.exists(progress, connection)
-                && !connection
-                        .query(
-                                "SELECT FROM " + progress + " WHERE table_name = ? AND written = to_regclass(?)",
-                                _ -> true,
-                                name,
-                                table)
-                        .isEmpty();
+        return select("");
     }
 
     /** Reads it once nobody else's transaction can change it any more. */
-    Contents lock() throws SQLException, TargetException {
-        Contents contents = select(" FOR UPDATE").orElseThrow(ProgressRow::moved);
-        stamp = contents.stamp();
-        return contents;
+    Optional<Contents> lock() throws SQLException {
+        return select(" FOR UPDATE");
     }
 
-    /** For a row that has been locked. It keeps only as much of the progress as the holder may go by. */
-    void claim(Holder holder, boolean keepsShown, boolean keepsStaged) throws SQLException, TargetException {
+    /** For a row that has been locked, whose table has been made again. */
+    void forgetTable() throws SQLException, TargetException {
+        run(update(newStamp(), "frontier = NULL, written = NULL, staged_frontier = NULL", List.of(), null));
+    }
+
+    /**
+     * For a row that has been locked. It keeps only as much of the progress as the holder may go by.
+     *
+     * @param ownsRows false for an empty table that awaits a load, since any rows that it gets until then are somebody else's
+     */
+    void claim(Holder holder, TableLayout layout, boolean ownsRows, boolean keepsShown, boolean keepsStaged)
+            throws SQLException, TargetException {
         run(update(
-                ThreadLocalRandom.current().nextLong(),
-                "cluster = ?, sink = ?, epoch = ?, token = ?" + (keepsShown ? "" : ", frontier = NULL")
-                        + (keepsStaged ? "" : ", staged_frontier = NULL"),
-                List.of(holder.cluster(), holder.sink(), holder.epoch(), holder.token()),
-                false));
+                newStamp(),
+                "cluster = ?, sink = ?, epoch = ?, token = ?, storage = ?, written = CASE WHEN ? THEN to_regclass(?) END"
+                        + (keepsShown ? "" : ", frontier = NULL") + (keepsStaged ? "" : ", staged_frontier = NULL"),
+                List.of(
+                        holder.cluster(),
+                        holder.sink(),
+                        holder.epoch(),
+                        holder.token(),
+                        layout.storage(),
+                        ownsRows,
+                        table),
+                layout));
     }
 
-    void stage(Staged staged) throws SQLException, TargetException {
+    /** For a row that has been locked. */
+    void release(Holder released) throws SQLException, TargetException {
+        run(update(
+                newStamp(),
+                "cluster = ?, sink = ?, epoch = ?, token = ?, staged_frontier = NULL",
+                List.of(released.cluster(), released.sink(), released.epoch(), released.token()),
+                null));
+    }
+
+    void stage(Staged staged, TableLayout layout) throws SQLException, TargetException {
         run(update(
                 stamp + 1,
                 "staged_frontier = ?, staged_moment = ?, staged_rows = ?, staged_digest = ?",
@@ -109,91 +133,94 @@ final class ProgressRow {
                         staged.version().moment(),
                         staged.rows(),
                         staged.digest()),
-                false));
+                layout));
     }
 
-    void publish(ViewVersion version) throws SQLException, TargetException {
-        run(update(
-                stamp + 1,
-                "frontier = ?, moment = ?, staged_frontier = NULL, written = to_regclass(?), storage = " + STORAGE,
-                List.of(version.frontier().toString(), version.moment(), table, table),
-                false));
-    }
-
-    /** The statement that must begin a transaction of changes. */
-    Write advance(ViewVersion version) {
+    /** The statement that must begin a transaction that changes rows. */
+    Write advance(ViewVersion version, TableLayout layout) {
         return update(
                 stamp + 1,
-                "frontier = ?, moment = ?, staged_frontier = NULL",
-                List.of(version.frontier().toString(), version.moment()),
-                true);
+                "frontier = ?, moment = ?, staged_frontier = NULL, written = to_regclass(?)",
+                List.of(version.frontier().toString(), version.moment(), table),
+                layout);
     }
 
-    void verify() throws SQLException, TargetException {
+    /** Locks the row, or only looks at it, and fails unless it and the table are as this connection left them. */
+    void verify(TableLayout layout, boolean locks) throws SQLException, TargetException {
         if (connection
                 .query(
-                        "SELECT FROM " + progress
-                                + " WHERE table_name = ? AND stamp = ? AND (frontier IS NULL OR storage = " + STORAGE
-                                + ")",
+                        "SELECT FROM " + table() + " WHERE table_name = ? AND stamp = ? AND " + TableLayout.FINGERPRINT
+                                + " = ?" + (locks ? " FOR UPDATE" : ""),
                         _ -> true,
                         name,
                         stamp,
-                        table)
+                        table,
+                        layout.fingerprint())
                 .isEmpty()) {
             throw moved();
         }
     }
 
-    static TargetException moved() {
-        return new TargetException(
-                TargetException.Kind.MOVED, "the table was claimed by another, has lost commits, or was truncated");
-    }
-
-    private void run(Write write) throws SQLException, TargetException {
-        if (connection.write(List.of(write)) >= 0) {
+    void run(Write write) throws SQLException, TargetException {
+        if (!connection.write(write)) {
             throw moved();
         }
     }
 
-    private Write update(long nextStamp, String assignments, List<?> values, boolean needsSameStorage) {
+    private static long newStamp() {
+        return ThreadLocalRandom.current().nextLong();
+    }
+
+    /** @param layout what the table must still be like, if that matters */
+    private Write update(long nextStamp, String assignments, List<?> values, @Nullable TableLayout layout) {
         List<Object> parameters = new ArrayList<>(values);
         parameters.addAll(List.of(nextStamp, name, stamp));
-        if (needsSameStorage) {
-            parameters.add(table);
+        if (layout != null) {
+            parameters.addAll(List.of(table, layout.fingerprint()));
         }
         stamp = nextStamp;
         return new Write(
-                "UPDATE " + progress + " SET " + assignments + ", stamp = ? WHERE table_name = ? AND stamp = ?"
-                        + (needsSameStorage ? " AND storage = " + STORAGE : ""),
+                "UPDATE " + table() + " SET " + assignments + ", stamp = ? WHERE table_name = ? AND stamp = ?"
+                        + (layout != null ? " AND " + TableLayout.FINGERPRINT + " = ?" : ""),
                 parameters,
                 1);
     }
 
     private Optional<Contents> select(String locking) throws SQLException {
+        if (!notes.exists()) {
+            return Optional.empty();
+        }
         return connection
                 .query(
-                        "SELECT *, frontier IS NOT NULL AND storage = " + STORAGE + " AS is_shown FROM " + progress
+                        "SELECT *, written = to_regclass(?) AS is_of_this_table FROM " + table()
                                 + " WHERE table_name = ?" + locking,
-                        row -> new Contents(
-                                row.getObject("epoch") == null
-                                        ? null
-                                        : new Holder(
-                                                row.getLong("cluster"),
-                                                row.getLong("sink"),
-                                                row.getLong("epoch"),
-                                                row.getLong("token")),
-                                row.getLong("stamp"),
-                                row.getBoolean("is_shown") ? version(row, "") : null,
-                                row.getString("staged_frontier") == null
-                                        ? null
-                                        : new Staged(
-                                                version(row, "staged_"),
-                                                row.getLong("staged_rows"),
-                                                row.getLong("staged_digest"))),
+                        row -> {
+                            stamp = locking.isEmpty() ? stamp : row.getLong("stamp");
+                            return contentsOf(row);
+                        },
                         table,
                         name)
                 .stream()
                 .findFirst();
+    }
+
+    private static Contents contentsOf(ResultSet row) throws SQLException {
+        return new Contents(
+                row.getObject("epoch") == null
+                        ? null
+                        : new Holder(
+                                row.getLong("cluster"),
+                                row.getLong("sink"),
+                                row.getLong("epoch"),
+                                row.getLong("token")),
+                row.getString("frontier") == null ? null : version(row, ""),
+                row.getLong("moment"),
+                row.getBoolean("is_of_this_table"),
+                row.getLong("storage"),
+                row.getString("staged_frontier") == null
+                        ? null
+                        : new Staged(
+                                version(row, "staged_"), row.getLong("staged_rows"), row.getLong("staged_digest")));
     }
 
     private static ViewVersion version(ResultSet row, String prefix) throws SQLException {

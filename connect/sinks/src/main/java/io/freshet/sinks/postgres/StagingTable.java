@@ -2,21 +2,24 @@ package io.freshet.sinks.postgres;
 
 import static io.freshet.sinks.postgres.TargetTable.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
-import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
+import io.freshet.postgres.server.Session;
 import io.freshet.sinks.postgres.TargetTable.Column;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.postgresql.copy.CopyIn;
 
 /** Where a load's rows wait until all are there. It is unlogged, so it costs no WAL, no publication has it, and a crash empties it. */
 final class StagingTable {
+    private static final String PREFIX = "freshet_stage_";
     /** Enough to keep one server process busy. */
     private static final int ENCODING_THREADS = 4;
     /** With the server's default, an index is built by only two processes, and on disk. */
@@ -25,52 +28,44 @@ final class StagingTable {
             WHERE pg_size_bytes(current_setting('maintenance_work_mem')) < pg_size_bytes('256MB')""";
 
     private final TargetConnection connection;
-    private final TargetTable table;
     private final String name;
 
-    StagingTable(TargetConnection connection, TargetTable table) {
+    StagingTable(TargetConnection connection, String schema, String table) {
         this.connection = connection;
-        this.table = table;
-        this.name = nameFor(table.schema(), table.name());
+        this.name = TargetTable.quoted(schema, PREFIX + "%016x".formatted(Hashing.hash(table.getBytes(UTF_8))));
     }
 
-    static void dropThatOf(String schema, String table, TargetConnection connection) throws SQLException {
-        connection.execute("DROP TABLE IF EXISTS " + nameFor(schema, table));
+    String quoted() {
+        return name;
     }
 
-    private static String nameFor(String schema, String table) {
-        return TargetTable.quoted(schema, "freshet_stage_%016x".formatted(Hashing.hash(table.getBytes(UTF_8))));
-    }
-
-    boolean hasRows(long count) throws SQLException {
-        return TargetTable.exists(name, connection)
+    /** Whether it has the columns that it would be made with now, and so many rows. */
+    boolean holds(TargetTable table, long count) throws SQLException {
+        return TableLayout.attributesOf(name, connection).stream()
+                        .map(attribute -> Session.identifier(attribute.name()) + " " + attribute.declared())
+                        .toList()
+                        .equals(table.columns().stream()
+                                .map(column -> column.name() + " " + column.exactType())
+                                .toList())
                 && connection
                                 .query("SELECT count(*) FROM " + name, row -> row.getLong(1))
                                 .getFirst()
                         == count;
     }
 
-    /** Its size and the table's. */
-    long bytesToCompare() throws SQLException {
-        return connection
-                .query("""
-                SELECT sum(pg_table_size(relation)) FROM (SELECT to_regclass(?) UNION SELECT to_regclass(?)
-                    UNION SELECT relid FROM pg_partition_tree(to_regclass(?))) parts(relation)""", row -> row.getLong(1), name, table.quoted(), table.quoted())
-                .getFirst();
-    }
-
-    void create() throws SQLException {
+    void create(TargetTable table) throws SQLException {
         drop();
         connection.execute("CREATE UNLOGGED TABLE " + name + " WITH (autovacuum_enabled = off) AS SELECT "
-                + table.columnNames() + " FROM " + table.quoted() + " WITH NO DATA");
+                + list(table.columns(), ", ", column -> column.name() + "::" + column.exactType()) + " FROM "
+                + table.quoted() + " WITH NO DATA");
     }
 
     void drop() throws SQLException {
-        dropThatOf(table.schema(), table.name(), connection);
+        connection.execute("DROP TABLE IF EXISTS " + name);
     }
 
-    void add(List<RowBatch> rows, SinkColumns view) throws SQLException {
-        CopyFormat format = CopyFormat.between(view, table);
+    void add(List<RowBatch> rows, TargetTable table) throws SQLException {
+        CopyFormat format = CopyFormat.between(table.view(), table);
         CopyIn copy = connection.copyIn("COPY " + name + " FROM STDIN" + (format.isBinary() ? " (FORMAT binary)" : ""));
         send(format.header(), copy);
         for (Iterator<ByteArrayList> encoded = rows.stream()
@@ -87,34 +82,82 @@ final class StagingTable {
         copy.writeToCopy(data.elements(), 0, data.size());
     }
 
-    /** Makes the table equal to it, and drops it. */
-    void publish(boolean tableHasRows) throws SQLException, TargetException {
-        String target = table.quoted();
-        String insert = "INSERT INTO " + target + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
+    /**
+     * Makes the table equal to it, drops it, and gives the digest of its rows.
+     *
+     * @param rows how many were staged
+     */
+    Digest publish(TargetTable table, boolean tableHasRows, long rows) throws SQLException, TargetException {
+        Digest staged = Digest.of(name, table, connection);
+        if (staged.rows() != rows) {
+            throw new TargetException(TargetException.Kind.DIVERGED, "its staged rows have been changed or lost");
+        }
+        String insert = "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
         if (tableHasRows) {
             String match = list(table.key(), " AND ", StagingTable::sameKey);
-            // As text, since not every type has an equality, and 1.0 must not pass for 1.00.
-            String differs =
-                    "ROW(" + list(table.columns(), ", ", column -> "t." + column.name()) + ")::text <> ROW(s.*)::text";
-            connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off"
-                    + "; DELETE FROM " + target + " t WHERE NOT EXISTS (SELECT FROM " + name + " s WHERE " + match + ")"
-                    + "; UPDATE " + target + " t SET "
-                    + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + name
-                    + " s WHERE " + match + " AND " + differs
-                    + "; " + insert + " WHERE NOT EXISTS (SELECT FROM " + target + " t WHERE " + match + ")");
-            // No index refuses several staged rows with a key that the table has: the UPDATE takes any one of them.
-            if (connection.hasRows("(SELECT WHERE (SELECT count(*) FROM " + name + ") <> (SELECT count(*) FROM "
-                    + target + ")) differing")) {
-                throw new TargetException(
-                        TargetException.Kind.DUPLICATE_KEY, "the table takes several rows to have one key");
+            connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off; DELETE FROM " + table.quoted()
+                    + " t WHERE NOT EXISTS (SELECT FROM " + name + " s WHERE " + match + ")");
+            if (!table.enforcesKey()) {
+                deleteRepeated(table);
             }
-        } else {
-            connection.execute(insert);
+            update(table, match);
+            insert += " WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + match + ")";
+        }
+        connection.execute(insert + "; SET CONSTRAINTS ALL IMMEDIATE");
+        if (tableHasRows || table.mayAlterValues()) {
+            requireEqual(table, staged);
         }
         if (!table.isIndexed()) {
             connection.execute(SORT_MEMORY + "; " + table.indexDefinition());
         }
         drop();
+        return staged;
+    }
+
+    /** Without an index that refuses it, somebody may have added a second row with a key. */
+    private void deleteRepeated(TargetTable table) throws SQLException {
+        connection.execute("DELETE FROM " + table.quoted() + " WHERE (tableoid, ctid) IN (SELECT part, place FROM"
+                + " (SELECT tableoid AS part, ctid AS place, row_number() OVER (PARTITION BY "
+                + list(table.key(), ", ", Column::name) + ") AS n FROM " + table.quoted() + ") numbered WHERE n > 1)");
+    }
+
+    /** An index checks row by row, so rows that trade the values of a unique column can only be taken out and put back. */
+    private void update(TargetTable table, String match) throws SQLException {
+        // As text, since not every type has an equality, and 1.0 must not pass for 1.00.
+        String differing = name + " s WHERE " + match + " AND ROW("
+                + list(table.columns(), ", ", column -> "t." + column.name()) + ")::text <> ROW(s.*)::text";
+        String update = "UPDATE " + table.quoted() + " t SET "
+                + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + differing;
+        if (table.otherIndexes().isEmpty() || !table.mayRewriteRows()) {
+            connection.execute(update);
+        } else if (!connection.attempt(update)) {
+            List<String> extras = table.extras().stream()
+                    .map(extra -> Session.identifier(extra.name()))
+                    .toList();
+            // The count has every row deleted before the first is inserted.
+            connection.execute("WITH taken AS (DELETE FROM " + table.quoted() + " t USING " + differing + " RETURNING "
+                    + Stream.concat(Stream.of("s.*"), extras.stream().map(extra -> "t." + extra))
+                            .collect(joining(", "))
+                    + ") INSERT INTO " + table.quoted()
+                    + Stream.concat(Stream.of(table.columnNames()), extras.stream())
+                            .collect(joining(", ", " (", ")"))
+                    + " OVERRIDING SYSTEM VALUE SELECT * FROM taken WHERE (SELECT count(*) FROM taken) > 0");
+        }
+    }
+
+    private void requireEqual(TargetTable table, Digest staged) throws SQLException, TargetException {
+        Digest stored = Digest.of(table.quoted(), table, connection);
+        // No index refuses several staged rows with a key that the table has: the UPDATE takes any one of them.
+        if (stored.rows() < staged.rows()) {
+            throw new TargetException(
+                    TargetException.Kind.DUPLICATE_KEY, "the table takes several rows to have one key");
+        }
+        if (stored.rows() > staged.rows()) {
+            throw new TargetException(TargetException.Kind.DIVERGED, "it has other rows beside the view's");
+        }
+        if (!stored.equals(staged)) {
+            throw ChangeWriter.alteredValue();
+        }
     }
 
     /** Arrays compare nulls as equal and, unlike IS NOT DISTINCT FROM, can be hashed. */

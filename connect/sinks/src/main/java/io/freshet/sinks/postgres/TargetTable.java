@@ -1,5 +1,6 @@
 package io.freshet.sinks.postgres;
 
+import static io.freshet.connect.sinks.TargetException.refusal;
 import static java.util.stream.Collectors.joining;
 
 import io.freshet.connect.sinks.SinkColumns;
@@ -7,24 +8,32 @@ import io.freshet.connect.sinks.TargetException;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SinkDef;
 import io.freshet.postgres.server.Session;
+import io.freshet.sinks.postgres.TableLayout.Attribute;
+import io.freshet.sinks.postgres.TableLayout.Index;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * A sink's table, as the server describes it.
+ * A table that can hold a sink's view.
  *
  * @param columns one for each of the view's, in the view's order. The table may have more.
- * @param isIndexed whether the key has a unique index
- * @param enforcesKey whether that also refuses a second key with nulls in it
  */
-record TargetTable(String schema, String name, List<Column> columns, boolean isIndexed, boolean enforcesKey) {
+record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
+    /** That of an index that a sink has made. */
+    private static final String INDEX_PREFIX = "freshet_key_";
+
     /**
      * @param name as SQL
-     * @param type as SQL, without a modifier or a domain: a cast to those would cut a long string, where storing it refuses
+     * @param type as SQL, without a modifier or a domain
+     * @param exactType that in which a value has the text that the column must give back. A cast to it never cuts one.
      */
-    record Column(int place, String name, String type, boolean isKey, boolean notNull) {}
+    record Column(int place, String name, String type, String exactType, boolean isKey, boolean notNull) {}
 
     /** The search path decides only where a table is first looked for, or made. */
     static String schemaOf(SinkDef.Table table, TargetConnection connection) throws SQLException, TargetException {
@@ -42,12 +51,6 @@ record TargetTable(String schema, String name, List<Column> columns, boolean isI
         return Session.identifier(schema) + "." + Session.identifier(name);
     }
 
-    static boolean exists(String table, TargetConnection connection) throws SQLException {
-        return connection
-                .query("SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), table)
-                .getFirst();
-    }
-
     /** Its index is built at the end of the first load, which is much quicker. A key may be null, so it can't be the replica identity. */
     static void create(String table, SinkColumns view, TargetConnection connection) throws SQLException {
         connection.execute("CREATE TABLE " + table
@@ -58,72 +61,58 @@ record TargetTable(String schema, String name, List<Column> columns, boolean isI
     }
 
     /** Refuses a table that can't hold the view. */
-    static TargetTable describe(String schema, String name, SinkColumns view, TargetConnection connection)
-            throws SQLException, TargetException {
-        record Found(String name, String declared, String bare, boolean notNull, boolean isEnum) {}
-        String table = quoted(schema, name);
-        if (connection
-                .query(
-                        "SELECT FROM pg_class WHERE oid = to_regclass(?) AND relkind IN ('r', 'p') AND relpersistence = 'p'",
-                        _ -> true,
-                        table)
-                .isEmpty()) {
-            throw refusal("it must be an ordinary or partitioned table, and not unlogged");
-        }
-        if (connection.query("""
-                SELECT WHERE has_schema_privilege(?, 'CREATE')
-                AND (SELECT bool_and(has_table_privilege(?, needed)) FROM unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) needed)""", _ -> true, schema, table).isEmpty()) {
-            throw refusal("the role needs SELECT, INSERT, UPDATE and DELETE on it, and CREATE on its schema");
-        }
-        List<Found> found = connection.query(
-                """
-                WITH RECURSIVE typed AS (
-                    SELECT attname, atttypid AS type, atttypmod AS modifier, attnotnull FROM pg_attribute
-                    WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped
-                    UNION ALL SELECT attname, typbasetype, typtypmod, attnotnull FROM typed JOIN pg_type ON oid = type AND typtype = 'd')
-                SELECT attname, format_type(type, modifier), format_type(type, -1), attnotnull, typtype = 'e'
-                FROM typed JOIN pg_type ON oid = type AND typtype <> 'd'""",
-                row -> new Found(
-                        row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4), row.getBoolean(5)),
-                table);
+    static TargetTable of(TableLayout layout, SinkColumns view) throws TargetException {
         List<Column> columns = new ArrayList<>();
         for (ColumnDef wanted : view.all()) {
             String column = Session.identifier(wanted.name());
-            Found match = found.stream()
-                    .filter(each -> each.name().equals(wanted.name()))
-                    .findFirst()
-                    .orElseThrow(() -> refusal("it has no column " + column));
-            if (!match.isEnum() && !ColumnTypes.holds(match.declared(), match.bare(), wanted.type())) {
+            Attribute match = layout.attribute(wanted.name()).orElseThrow(() -> refusal("it has no column " + column));
+            if (!ColumnTypes.holds(match, wanted.type())) {
                 throw refusal("its column " + column + " is of type " + match.declared() + ", which can't hold every "
                         + wanted.type() + " exactly");
             }
+            if (match.isGenerated() || match.isAlwaysIdentity()) {
+                throw refusal("its column " + column + " is GENERATED ALWAYS, and can't be given the view's values");
+            }
             columns.add(new Column(
-                    columns.size(), column, match.bare(), view.key().contains(columns.size()), match.notNull()));
+                    columns.size(),
+                    column,
+                    match.bare(),
+                    ColumnTypes.exactFor(match, wanted.type()),
+                    view.key().contains(columns.size()),
+                    match.notNull()));
         }
-        String[] key = view.ofKey().stream().map(ColumnDef::name).toArray(String[]::new);
-        List<Boolean> indexes = connection.query("""
-                SELECT indnullsnotdistinct FROM pg_index
-                WHERE indrelid = to_regclass(?) AND indisunique AND indisvalid AND indpred IS NULL AND indnkeyatts = ?
-                AND ?::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]))""", row -> row.getBoolean(1), table, key.length, key);
-        boolean hasNoNulls = columns.stream().filter(Column::isKey).allMatch(Column::notNull);
-        return new TargetTable(
-                schema,
-                name,
-                columns,
-                !indexes.isEmpty(),
-                indexes.contains(true) || (!indexes.isEmpty() && hasNoNulls));
-    }
-
-    static TargetException refusal(String reason) {
-        return new TargetException(TargetException.Kind.REFUSED, reason);
+        TargetTable table = new TargetTable(layout, view, columns);
+        table.requireLoadable();
+        return table;
     }
 
     static String list(List<Column> columns, String separator, Function<Column, String> each) {
         return columns.stream().map(each).collect(joining(separator));
     }
 
+    /** The indexes that a sink with another key has made. */
+    static List<Index> formerKeysIn(TableLayout layout, SinkColumns view) {
+        return layout.indexes().stream()
+                .filter(index -> index.name().startsWith(INDEX_PREFIX) && index.isWhole() && !isOnKey(index, view))
+                .toList();
+    }
+
+    /** Refuses, for a new sink, a table that may come to hold it up for good. One that runs goes on until that happens. */
+    void requireNoSnag(boolean wasASinks) throws TargetException {
+        for (Index index : otherIndexes()) {
+            String name = Session.identifier(index.name());
+            if (wasASinks && !isIndexed() && index.takesNullsAsEqual() && !index.isConstraint()) {
+                throw refusal("its unique index " + name + " is that of another key: drop it");
+            }
+            if (!index.isDeferrable() && !mayRewriteRows() && !keyNames(view).containsAll(index.columns())) {
+                throw refusal("its index " + name + " would keep two rows from trading values, and it has triggers or "
+                        + "foreign keys refer to it: make that a DEFERRABLE constraint, or drop it");
+            }
+        }
+    }
+
     String quoted() {
-        return quoted(schema, name);
+        return layout.quoted();
     }
 
     List<Column> key() {
@@ -134,12 +123,96 @@ record TargetTable(String schema, String name, List<Column> columns, boolean isI
         return list(columns, ", ", Column::name);
     }
 
-    /** Until the transaction ends, no other table can take its name. */
-    String lock() {
-        return "LOCK TABLE ONLY " + quoted() + " IN ACCESS SHARE MODE";
+    /** Whether the key has a unique index. */
+    boolean isIndexed() {
+        return keyIndexes().findAny().isPresent();
+    }
+
+    /** Whether that also refuses a second key with nulls in it. */
+    boolean enforcesKey() {
+        return keyIndexes()
+                .anyMatch(index -> index.takesNullsAsEqual() || key().stream().allMatch(Column::notNull));
+    }
+
+    /** Those that can refuse two of the view's rows, though their keys differ. */
+    List<Index> otherIndexes() {
+        return layout.indexes().stream()
+                .filter(index -> !index.columns().containsAll(keyNames(view)))
+                .filter(index -> index.columns().stream().anyMatch(column -> column.isEmpty() || isOfView(column)))
+                .filter(index -> !formerKeysIn(layout, view).contains(index))
+                .toList();
+    }
+
+    /** Whether nothing comes of deleting a row and inserting it again. */
+    boolean mayRewriteRows() {
+        return !layout.hasTriggers() && !layout.watchesDeletes();
+    }
+
+    /** Whether it may store something else than it is given. */
+    boolean mayAlterValues() {
+        return layout.hasTriggers()
+                || columns.stream()
+                        .anyMatch(column -> !attributeOf(column).declared().equals(column.exactType()));
+    }
+
+    Attribute attributeOf(Column column) {
+        return layout.attribute(view.all().get(column.place()).name()).orElseThrow();
+    }
+
+    /** The columns that the view lacks, and that can be given a value. */
+    List<Attribute> extras() {
+        return layout.attributes().stream()
+                .filter(attribute -> !attribute.isGenerated() && !isOfView(attribute.name()))
+                .toList();
+    }
+
+    /** What must begin a transaction that changes rows. Until that ends, no other table can take its name. */
+    List<String> preamble() {
+        String lock = "LOCK TABLE ONLY " + quoted() + " IN ACCESS SHARE MODE";
+        return otherIndexes().stream().anyMatch(Index::isDeferrable)
+                ? List.of(lock, "SET CONSTRAINTS ALL DEFERRED")
+                : List.of(lock);
     }
 
     String indexDefinition() {
-        return "CREATE UNIQUE INDEX ON " + quoted() + " (" + list(key(), ", ", Column::name) + ") NULLS NOT DISTINCT";
+        return indexDefinition(
+                INDEX_PREFIX + "%016x ".formatted(ThreadLocalRandom.current().nextLong()));
+    }
+
+    private String indexDefinition(String name) {
+        return "CREATE UNIQUE INDEX " + name + "ON " + quoted() + " (" + list(key(), ", ", Column::name)
+                + ") NULLS NOT DISTINCT";
+    }
+
+    private void requireLoadable() throws TargetException {
+        Optional<Attribute> unfilled = extras().stream()
+                .filter(extra -> extra.needsValue() && !layout.hasTriggers())
+                .findFirst();
+        if (unfilled.isPresent()) {
+            throw refusal("its column " + Session.identifier(unfilled.get().name())
+                    + " is NOT NULL, but has no default and is not in the view");
+        }
+        if (!isIndexed() && !keyNames(view).containsAll(layout.partitionKey())) {
+            throw refusal("it is partitioned by something outside the key, which so can't have a unique index");
+        }
+        if (!isIndexed() && !layout.isOwned()) {
+            throw refusal("its key has no unique index, and only its owner may make one: " + indexDefinition(""));
+        }
+    }
+
+    private boolean isOfView(String column) {
+        return ColumnDef.indexOf(view.all(), column) >= 0;
+    }
+
+    private Stream<Index> keyIndexes() {
+        return layout.indexes().stream().filter(index -> index.isWhole() && isOnKey(index, view));
+    }
+
+    private static boolean isOnKey(Index index, SinkColumns view) {
+        return Set.copyOf(index.columns()).equals(Set.copyOf(keyNames(view)));
+    }
+
+    private static List<String> keyNames(SinkColumns view) {
+        return view.ofKey().stream().map(ColumnDef::name).toList();
     }
 }

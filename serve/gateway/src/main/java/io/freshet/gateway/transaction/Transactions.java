@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -11,6 +12,7 @@ import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
 import io.freshet.plan.Replacements;
 import io.freshet.sql.ast.Command.TransactionModes;
@@ -168,14 +170,24 @@ public final class Transactions {
         if (committing == null) {
             return Futures.done();
         }
-        return Futures.attempt(() -> committing.mayChangeAnything()
-                        ? guard.pass(job, () -> committing.commit(job))
-                        : committing.commit(job))
+        return Futures.attempt(
+                        () -> committing.mayChangeAnything() ? commitChanges(job, committing) : committing.commit(job))
                 .whenComplete((_, failure) -> {
                     if (failure == null || !committing.sources().queue().statementFailed()) {
                         end(failure == null);
                     }
                 });
+    }
+
+    private CompletableFuture<Done> commitChanges(Job job, Transaction committing) {
+        EndedSinks ended = new EndedSinks(cluster, committing.catalog(), this::warn);
+        return guard.pass(job, () -> committing.commit(job)).thenCompose(_ -> ended.release());
+    }
+
+    private void warn(SqlError warning) {
+        if (settings.wantsWarnings()) {
+            Backend.report(output.buffer(), Backend.Severity.WARNING, warning, null);
+        }
     }
 
     /** Runs a statement. One that stands alone must never conflict, so it is committed here, and run again if it does. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.connect.sinks.Holder;
 import io.freshet.connect.sinks.KeyedChanges;
+import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.Staged;
 import io.freshet.connect.sinks.Target;
@@ -39,6 +40,7 @@ final class ModelTarget {
     /** The chance that a call fails. */
     double failures;
 
+    boolean losesReleases;
     int loadsBegun;
     long rowsStaged;
 
@@ -68,6 +70,24 @@ final class ModelTarget {
         commits.subList(Math.max(1, commits.size() - count), commits.size()).clear();
     }
 
+    void release(Holder released) throws TargetException {
+        mayFail();
+        State last = commits.getLast();
+        if (!losesReleases && (last.holder() == null || released.outranks(last.holder()))) {
+            commits.add(new State(released.over(last.holder()), ++stamps, last.shown(), last.rows(), null, List.of()));
+        }
+    }
+
+    int commitCount() {
+        return commits.size();
+    }
+
+    private void mayFail() throws TargetException {
+        if (random.nextDouble() < failures) {
+            throw new TargetException(Kind.UNREACHABLE, "broken");
+        }
+    }
+
     Target connect(SinkColumns columns) {
         return new Connection(columns.key());
     }
@@ -75,13 +95,14 @@ final class ModelTarget {
     private final class Connection implements Target {
         private final List<Integer> key;
         private long stamp = -1;
+        private Permit permit = () -> false;
 
         Connection(List<Integer> key) {
             this.key = key;
         }
 
         @Override
-        public Inspection prepare() {
+        public Inspection prepare(Holder holder) {
             throw new UnsupportedOperationException("only statements prepare a target");
         }
 
@@ -89,15 +110,8 @@ final class ModelTarget {
         public void rehearse() {}
 
         @Override
-        public void abandonLoad(Holder holder) throws TargetException {
-            State last = commits.getLast();
-            if (holder.equals(last.holder())) {
-                store(new State(holder, ++stamps, last.shown(), last.rows(), null, List.of()));
-            }
-        }
-
-        @Override
-        public Claim claim(Holder holder) throws TargetException {
+        public Claim claim(Holder holder, Permit given) throws TargetException {
+            permit = given;
             mayFail();
             State last = commits.getLast();
             if (last.holder() != null && last.holder().outranks(holder)) {
@@ -163,7 +177,7 @@ final class ModelTarget {
         }
 
         @Override
-        public void verify() throws TargetException {
+        public void verify(boolean isLoaded) throws TargetException {
             var _ = own();
         }
 
@@ -186,6 +200,7 @@ final class ModelTarget {
         }
 
         private void show(State last, ViewVersion version, Map<List<Long>, List<Long>> rows) throws TargetException {
+            permit.require();
             try {
                 store(new State(last.holder(), ++stamps, version, rows, null, List.of()));
             } finally {
@@ -207,15 +222,10 @@ final class ModelTarget {
         }
 
         private void store(State next) throws TargetException {
+            permit.require();
             commits.add(next);
             stamp = next.stamp();
             mayFail();
-        }
-
-        private void mayFail() throws TargetException {
-            if (random.nextDouble() < failures) {
-                throw new TargetException(Kind.UNREACHABLE, "broken");
-            }
         }
     }
 }

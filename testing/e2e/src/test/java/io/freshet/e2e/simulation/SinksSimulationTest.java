@@ -2,10 +2,13 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.sinks.Holder;
+import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.SinkEnv;
 import io.freshet.connect.sinks.SinkHost;
 import io.freshet.connect.sinks.Target;
+import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.protocol.SinkStatus;
 import io.freshet.expr.Exprs;
@@ -14,6 +17,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SinkDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
 import io.freshet.sql.ast.SinkStatement;
@@ -163,6 +167,30 @@ class SinksSimulationTest {
         awaitCurrentOrHeld(sink);
     }
 
+    @Test
+    void aHolderThatHearsOfNoDropStopsWithinItsTermThoughNobodyFencesIt() {
+        start(new Scenario(3));
+        SinkDef sink = judgedSink(ViewKind.COPY, true, "id");
+        ModelTarget model = models.get(sink.name());
+        model.losesReleases = true;
+        sim.runFor(Duration.ofSeconds(3));
+        String holder = statusOf(sink).holder();
+        Clients other = sim.node(sim.config().names(Role.GATEWAY).stream()
+                        .filter(name -> !name.equals(holder))
+                        .findFirst()
+                        .orElseThrow())
+                .instance(Clients.class);
+        model.failures = 1;
+        sim.runFor(Duration.ofSeconds(1));
+        sim.network().cut((from, to) -> List.of(from, to).contains(holder) && (from + to).contains("controller"));
+        scenario.await(other.controller().changeCatalog(List.of(new CatalogChange.DropSink(sink.id()))));
+        sim.runFor(SinkAdmin.HOLDERS_TERM);
+        int commits = model.commitCount();
+        model.failures = 0;
+        sim.runFor(Duration.ofSeconds(5));
+        assertThat(model.commitCount()).isEqualTo(commits);
+    }
+
     private void start(Scenario started) {
         scenario = started;
         sim = started.sim;
@@ -179,6 +207,12 @@ class SinksSimulationTest {
             @Override
             public Target open(SinkDef.Destination destination, SinkColumns columns, Duration patience) {
                 return models.get(((SinkDef.Topic) destination).name()).connect(columns);
+            }
+
+            @Override
+            public void release(SinkDef.Destination destination, Holder released, Duration patience)
+                    throws TargetException {
+                models.get(((SinkDef.Topic) destination).name()).release(released);
             }
         };
         SinkHost.start(new SinkEnv(

@@ -9,19 +9,14 @@ import io.freshet.e2e.TestCluster;
 import io.freshet.servers.KafkaBroker;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class KafkaSinkTest {
     private static SinkTrial trial;
     private static KafkaBroker broker;
+    private static Topics topics;
 
     @BeforeAll
     static void start() {
@@ -37,6 +33,7 @@ class KafkaSinkTest {
                 "listener.security.protocol.map=CLIENTS:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:SASL_PLAINTEXT",
                 "sasl.enabled.mechanisms=PLAIN",
                 "listener.name.login.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_app='p\" w;d';");
+        topics = new Topics(broker);
         trial = new SinkTrial(TestCluster.shared());
     }
 
@@ -47,39 +44,11 @@ class KafkaSinkTest {
     }
 
     private static String sink(String name) {
-        return "CREATE SINK %1$s FROM %1$s INTO KAFKA (brokers '%2$s', topic '%1$s', key (k))"
-                .formatted(name, broker.address());
-    }
-
-    private static Map<String, Object> settings() {
-        return Map.of(
-                "bootstrap.servers",
-                broker.address(),
-                "enable.metrics.push",
-                false,
-                "isolation.level",
-                "read_committed",
-                "allow.auto.create.topics",
-                false,
-                "fetch.max.wait.ms",
-                10);
+        return topics.sink(name);
     }
 
     private static List<ConsumerRecord<String, String>> records(String topic) {
-        List<ConsumerRecord<String, String>> records = new ArrayList<>();
-        try (KafkaConsumer<String, String> consumer =
-                new KafkaConsumer<>(settings(), new StringDeserializer(), new StringDeserializer())) {
-            consumer.assign(consumer.partitionsFor(topic).stream()
-                    .map(each -> new TopicPartition(topic, each.partition()))
-                    .toList());
-            consumer.seekToBeginning(consumer.assignment());
-            consumer.endOffsets(consumer.assignment()).forEach((partition, end) -> {
-                while (consumer.position(partition) < end) {
-                    consumer.poll(Duration.ofMillis(20)).forEach(records::add);
-                }
-            });
-        }
-        return records;
+        return topics.records(topic);
     }
 
     /** Every record must change what the topic adds up to. */
@@ -182,18 +151,8 @@ class KafkaSinkTest {
     void endsTheTransactionThatADeadHolderLeftOpen() throws Exception {
         createSink("open", 3);
         trial.sql("ALTER SINK open STOP");
-        Map<String, Object> settings = Map.of(
-                "bootstrap.servers",
-                broker.address(),
-                "enable.metrics.push",
-                false,
-                "transactional.id",
-                "freshet-open",
-                "transaction.timeout.ms",
-                900_000);
         eventually(() -> {
-            KafkaProducer<String, String> dead =
-                    new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+            KafkaProducer<String, String> dead = topics.rivalOf("open");
             try {
                 dead.initTransactions();
                 dead.beginTransaction();
@@ -212,18 +171,21 @@ class KafkaSinkTest {
     @Test
     void mendsATopicThatGetsMorePartitionsOrIsDeleted() throws Exception {
         createSink("grown", 20);
-        try (Admin admin = Admin.create(settings())) {
+        try (Admin admin = topics.admin()) {
             admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(5)))
                     .all()
                     .get();
-            eventually(() -> assertThat(records("grown")).anyMatch(record -> record.partition() > 2));
+            eventually(
+                    () -> assertThat(records("grown.freshet-progress").getLast().value())
+                            .contains("\"4\":0"));
             trial.sql("UPDATE orders.grown SET v = 'later'");
-            eventually(() -> {
-                Map<String, String> values = new HashMap<>();
-                records("grown")
-                        .forEach(record -> values.compute(record.partition() + record.key(), (_, _) -> record.value()));
-                assertThat(values.values()).hasSize(20).allMatch(value -> value.contains("later"));
-            });
+            awaitEqual("grown", 1);
+            // No key has moved, so no consumer can get its records out of order.
+            assertThat(records("grown")).hasSize(40).allMatch(record -> record.value() != null);
+            assertThat(records("grown").stream()
+                            .map(record -> record.partition() + record.key())
+                            .distinct())
+                    .hasSize(20);
             admin.deleteTopics(List.of("grown")).all().get();
         }
         awaitEqual("grown", 1);
@@ -233,14 +195,11 @@ class KafkaSinkTest {
     void leavesAloneAnotherTopicThatTakesItsTopicsName() throws Exception {
         createSink("reused", 2);
         trial.sql("DROP SINK reused");
-        try (Admin admin = Admin.create(settings())) {
+        try (Admin admin = topics.admin()) {
             admin.deleteTopics(List.of("reused")).all().get();
             eventually(() -> assertThat(admin.listTopics().names().get()).doesNotContain("reused"));
         }
-        try (KafkaProducer<String, String> other =
-                new KafkaProducer<>(settings(), new StringSerializer(), new StringSerializer())) {
-            other.send(new ProducerRecord<>("reused", "theirs", "precious")).get();
-        }
+        topics.send("reused", null, "theirs", "precious");
         trial.assertRefused("55000", "records that no sink wrote", sink("reused"));
         assertThat(records("reused")).extracting(ConsumerRecord::value).containsExactly("precious");
     }

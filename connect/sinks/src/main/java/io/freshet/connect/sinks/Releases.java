@@ -1,0 +1,56 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.plan.Catalog;
+import io.freshet.plan.SinkDef;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Releases the target of each sink that this gateway sees end. The statement has done that, unless the target was down or its gateway
+ * died, so every gateway makes sure.
+ */
+final class Releases {
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(3);
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+    private static final long EFFORT_NANOS = Duration.ofDays(1).toNanos();
+
+    private final SinkEnv env;
+    private final SinkAdmin admin;
+    private List<SinkDef> running = List.of();
+
+    Releases(SinkEnv env) {
+        this.env = env;
+        this.admin = new SinkAdmin(env.loop(), env.targets());
+    }
+
+    void follow(Catalog catalog) {
+        for (SinkDef sink : running) {
+            if (catalog.sink(sink.id()).filter(sink::equals).isEmpty()) {
+                attemptAfter(FIRST_PAUSE, sink, env.loop().nanoTime());
+            }
+        }
+        running = catalog.sinks().stream().filter(sink -> !sink.isStopped()).toList();
+    }
+
+    private void attemptAfter(Duration pause, SinkDef sink, long endedAt) {
+        env.loop().schedule(pause, () -> {
+            // A successor's claim does all that a release would.
+            if (env.loop().nanoTime() - endedAt < EFFORT_NANOS
+                    && running.stream().noneMatch(sink::sharesTargetWith)) {
+                env.loop().<Boolean>offload(() -> isSettled(sink), isSettled -> {
+                    if (!isSettled) {
+                        Duration longer = pause.plus(pause.dividedBy(4));
+                        attemptAfter(longer.compareTo(LONGEST_PAUSE) < 0 ? longer : LONGEST_PAUSE, sink, endedAt);
+                    }
+                });
+            }
+        });
+    }
+
+    /** A login that is refused is not tried again. */
+    private boolean isSettled(SinkDef sink) {
+        return admin.release(sink)
+                .filter(failure -> failure.kind() != TargetException.Kind.REFUSED)
+                .isEmpty();
+    }
+}

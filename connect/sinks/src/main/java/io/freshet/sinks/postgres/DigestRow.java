@@ -1,0 +1,149 @@
+package io.freshet.sinks.postgres;
+
+import io.freshet.connect.sinks.TargetException;
+import io.freshet.connect.sinks.ViewVersion;
+import io.freshet.plan.ColumnDef;
+import io.freshet.postgres.server.Session;
+import io.freshet.sinks.postgres.TargetConnection.Write;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A table's row in {@code freshet_digests}: the {@link Digest} of what its sink has written. Only transactions that write the table change
+ * it. It is apart from the progress, whose table only its owner could give more columns.
+ */
+final class DigestRow {
+    static final String TABLE = "freshet_digests";
+
+    private static final String COLUMNS = """
+            moment int8 NOT NULL, key_columns text[] NOT NULL, columns text[] NOT NULL, types text[] NOT NULL, view_types text[] NOT NULL,
+            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL""";
+
+    /**
+     * What the digest is of.
+     *
+     * @param types those of the table's columns at the last load
+     * @param viewTypes those of the view's columns then
+     */
+    record Subject(List<String> key, List<String> columns, List<String> types, List<String> viewTypes) {
+        static Subject of(TargetTable table) {
+            List<ColumnDef> all = table.view().all();
+            return new Subject(
+                    table.key().stream()
+                            .map(column -> table.attributeOf(column).name())
+                            .toList(),
+                    all.stream().map(ColumnDef::name).toList(),
+                    table.columns().stream()
+                            .map(column -> table.attributeOf(column).declared())
+                            .toList(),
+                    all.stream()
+                            .map(column -> ColumnTypes.nameOf(column.type()))
+                            .toList());
+        }
+
+        /** Whether the table still has all those columns, with the same types. */
+        boolean fits(TableLayout layout) {
+            return IntStream.range(0, columns.size())
+                    .allMatch(place -> layout.attribute(columns.get(place))
+                            .filter(found -> found.declared().equals(types.get(place)))
+                            .isPresent());
+        }
+    }
+
+    /** @param moment that of the progress, unless 0.4.0 has written the table since */
+    record Contents(long moment, Subject subject) {}
+
+    private final TargetConnection connection;
+    private final NoteTable notes;
+    private final String name;
+
+    DigestRow(TargetConnection connection, String schema, String name) throws SQLException {
+        this.connection = connection;
+        this.notes = new NoteTable(connection, schema, TABLE);
+        this.name = name;
+    }
+
+    /** It commits. */
+    void requireTable() throws SQLException {
+        notes.require(COLUMNS);
+    }
+
+    String table() {
+        return notes.quoted();
+    }
+
+    Optional<Contents> read() throws SQLException {
+        return !notes.exists()
+                ? Optional.empty()
+                : connection
+                        .query(
+                                "SELECT moment, key_columns, columns, types, view_types FROM " + table()
+                                        + " WHERE table_name = ?",
+                                row -> new Contents(
+                                        row.getLong(1),
+                                        new Subject(
+                                                TableLayout.strings(row, 2),
+                                                TableLayout.strings(row, 3),
+                                                TableLayout.strings(row, 4),
+                                                TableLayout.strings(row, 5))),
+                                name)
+                        .stream()
+                        .findFirst();
+    }
+
+    /** Whether the table's keys are those that were written. It reads the table through. */
+    boolean matchesKeys(TableLayout layout, Subject subject) throws SQLException {
+        return subject.key().stream()
+                        .allMatch(column -> layout.attribute(column).isPresent())
+                && matches(layout, subject.key(), "key_sum");
+    }
+
+    /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
+    boolean matchesRows(TableLayout layout, Subject subject) throws SQLException {
+        return matches(layout, subject.columns(), "value_sum");
+    }
+
+    void replace(TargetTable table, Digest digest, ViewVersion version) throws SQLException {
+        Subject subject = Subject.of(table);
+        var _ = connection.query(
+                "INSERT INTO " + table() + """
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (table_name) DO UPDATE
+                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum) = (excluded.moment, excluded.key_columns,
+                    excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum) RETURNING 1""",
+                _ -> true,
+                name,
+                version.moment(),
+                subject.key().toArray(String[]::new),
+                subject.columns().toArray(String[]::new),
+                subject.types().toArray(String[]::new),
+                subject.viewTypes().toArray(String[]::new),
+                digest.rows(),
+                digest.keys(),
+                digest.values());
+    }
+
+    void add(Digest gained, ViewVersion version) throws SQLException, TargetException {
+        Write write = new Write(
+                "UPDATE " + table()
+                        + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ? WHERE table_name = ?",
+                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), name),
+                1);
+        if (!connection.write(write)) {
+            throw ProgressRow.moved();
+        }
+    }
+
+    private boolean matches(TableLayout layout, List<String> columns, String sum) throws SQLException {
+        return !connection
+                .query(
+                        "SELECT FROM " + table() + " d, (SELECT count(*) AS n, coalesce(sum("
+                                + Digest.hashOf(columns.stream().map(column -> "t." + Session.identifier(column)))
+                                + "), 0) AS total FROM " + layout.quoted()
+                                + " t) found WHERE table_name = ? AND row_count = n AND " + sum + " = total",
+                        _ -> true,
+                        name)
+                .isEmpty();
+    }
+}

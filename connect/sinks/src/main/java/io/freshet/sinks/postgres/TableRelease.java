@@ -1,0 +1,50 @@
+package io.freshet.sinks.postgres;
+
+import io.freshet.connect.sinks.Holder;
+import io.freshet.connect.sinks.TargetException;
+import io.freshet.plan.SinkDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/** Ends a sink's hold on its table. It leaves the table itself alone, so no lock on that holds it up. */
+public final class TableRelease {
+    private TableRelease() {}
+
+    public static void run(SinkDef.Table table, Holder released, ClusterConfig config, Duration patience)
+            throws TargetException {
+        try {
+            // Its session has no holder's name, or two releases would end each other.
+            TargetConnection connection = new TargetConnection(table.server(), config, TableSession.NAME, patience);
+            try {
+                run(TableSession.of(connection, table), table, released);
+            } finally {
+                connection.close(false);
+            }
+        } catch (SQLException e) {
+            throw TargetConnection.failure(e);
+        }
+    }
+
+    private static void run(TableSession session, SinkDef.Table table, Holder released)
+            throws SQLException, TargetException {
+        session.endSessionsUpTo(table, released);
+        // Looked at first, since a later sink may keep the row locked for a whole load.
+        if (isSuperseded(released, session.progress().read().orElse(ProgressRow.Contents.NONE))) {
+            return;
+        }
+        ProgressRow.Contents found = session.progress().lock().orElse(null);
+        if (found != null && isSuperseded(released, found)) {
+            return;
+        }
+        if (found != null) {
+            session.progress().release(released.over(found.holder()));
+        }
+        session.staging().drop();
+        session.connection().commit();
+    }
+
+    private static boolean isSuperseded(Holder released, ProgressRow.Contents found) {
+        return found.holder() != null && !released.outranks(found.holder());
+    }
+}

@@ -1,0 +1,141 @@
+package io.freshet.sinks.postgres;
+
+import io.freshet.connect.sinks.Holder;
+import io.freshet.connect.sinks.SinkColumns;
+import io.freshet.connect.sinks.Survey;
+import io.freshet.connect.sinks.Survey.Authorship;
+import io.freshet.connect.sinks.TargetException;
+import io.freshet.connect.sinks.ViewVersion;
+import io.freshet.plan.ColumnDef;
+import io.freshet.postgres.server.Session;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one inspection of a table: whose its rows are, whether they are as they were left, and whether it can hold the view.
+ *
+ * @param shown the version that the holder goes on from, or null if it must load
+ */
+record TableSurvey(
+        TargetTable table, boolean hasRows, @Nullable ViewVersion shown) {
+    private static final String FOREIGN_ROWS =
+            "it has rows that no sink wrote, which would be deleted: delete those, or empty it";
+
+    /**
+     * Refuses a table that this holder may not write. It adapts one that a sink has made to the view, within the open transaction.
+     *
+     * @param found what its progress says
+     */
+    static TableSurvey of(
+            TableSession session, TableLayout layout, ProgressRow.Contents found, Holder holder, SinkColumns view)
+            throws SQLException, TargetException {
+        layout.requireUsable();
+        // Reading it keeps any other table from taking its name until the transaction ends.
+        boolean hasRows = session.connection().hasRows(layout.quoted());
+        DigestRow.Contents digest = session.digests().read().orElse(null);
+        Evidence evidence = new Evidence(session, layout, found, digest, holder);
+        ViewVersion shown = session.patiently(() -> evidence.survey(hasRows)).admit(holder, FOREIGN_ROWS);
+        TargetTable table =
+                TargetTable.of(found.isOfThisTable() ? adapted(session, layout, digest, view) : layout, view);
+        // Only a load builds the index, and without it nothing would refuse a second row with a key.
+        boolean goesOn = table.isIndexed() && digest != null && digest.subject().equals(DigestRow.Subject.of(table));
+        return new TableSurvey(table, hasRows, goesOn ? shown : null);
+    }
+
+    /** Drops the index of an earlier key, and gives a table that looks as a sink makes them the types that its view has come to have. */
+    private static TableLayout adapted(
+            TableSession session, TableLayout layout, DigestRow.@Nullable Contents digest, SinkColumns view)
+            throws SQLException, TargetException {
+        List<String> statements = new ArrayList<>();
+        TargetTable.formerKeysIn(layout, view)
+                .forEach(index -> statements.add("DROP INDEX " + TargetTable.quoted(layout.schema(), index.name())));
+        if (layout.isFullyIdentified() && layout.indexes().stream().anyMatch(index -> !index.isConstraint())) {
+            for (ColumnDef column : view.all()) {
+                layout.attribute(column.name())
+                        .filter(attribute -> hasOutgrown(column, attribute, digest))
+                        .flatMap(attribute -> ColumnTypes.widened(attribute, column.type()))
+                        .ifPresent(type -> statements.add("ALTER TABLE %1$s ALTER %2$s TYPE %3$s USING %2$s::%3$s"
+                                .formatted(layout.quoted(), Session.identifier(column.name()), type)));
+            }
+        }
+        // What the server refuses, as when a view depends on the column, holds the sink up only once it matters.
+        for (String statement : statements) {
+            var _ = session.patiently(() -> session.connection().attempt(statement));
+        }
+        return statements.isEmpty() ? layout : session.layout().orElseThrow(ProgressRow::moved);
+    }
+
+    /** Whether the view's type has changed since the last load, and the table's has not. */
+    private static boolean hasOutgrown(
+            ColumnDef column, TableLayout.Attribute attribute, DigestRow.@Nullable Contents digest) {
+        if (digest == null) {
+            return !ColumnTypes.holds(attribute, column.type());
+        }
+        int place = digest.subject().columns().indexOf(column.name());
+        return place >= 0
+                && digest.subject().types().get(place).equals(attribute.declared())
+                && !digest.subject().viewTypes().get(place).equals(ColumnTypes.nameOf(column.type()));
+    }
+
+    private record Evidence(
+            TableSession session,
+            TableLayout layout,
+            ProgressRow.Contents found,
+            DigestRow.@Nullable Contents digest,
+            Holder holder) {
+        Survey survey(boolean hasRows) throws SQLException {
+            Holder last = found.holder();
+            boolean isOwn = found.isOfThisTable() && last != null && holder.continues(last);
+            boolean isHeld = isOwn && last != null && !last.isReleased() && hasSameStorage();
+            ViewVersion shown = isDigestCurrent() ? found.shown() : null;
+            if (isHeld && hasRows && !session.isSmall()) {
+                // A takeover doesn't wait for a big table to be read. Its first audit follows at once.
+                return new Survey(last, Authorship.MIXED, shown);
+            }
+            boolean hasSameColumns = digest != null && digest.subject().fits(layout);
+            if (digest != null && hasSameColumns && session.digests().matchesRows(layout, digest.subject())) {
+                return new Survey(last, Authorship.SINKS, shown);
+            }
+            Authorship authorship;
+            if (!hasRows) {
+                authorship = Authorship.SINKS;
+            } else if (isOwn) {
+                authorship = isHeld || hasRow(">=") || hasSameKeys() ? Authorship.MIXED : Authorship.OTHERS;
+            } else {
+                // The keys must do if its columns have been altered for another view.
+                boolean isUnwritten = found.isOfThisTable()
+                        && ((hasSameStorage() && !hasRow("<")) || (!hasSameColumns && hasSameKeys()));
+                authorship = isUnwritten ? Authorship.SINKS : Authorship.OTHERS;
+            }
+            return new Survey(last, authorship, null);
+        }
+
+        private boolean isDigestCurrent() {
+            return digest != null && digest.moment() == found.moment();
+        }
+
+        private boolean hasSameStorage() {
+            return found.storage() == layout.storage();
+        }
+
+        private boolean hasSameKeys() throws SQLException {
+            return digest != null && session.digests().matchesKeys(layout, digest.subject());
+        }
+
+        /** Whether a row's age compares so with that of the last transaction of a sink. A younger one is somebody else's. */
+        private boolean hasRow(String comparison) throws SQLException {
+            String notes = isDigestCurrent()
+                    ? session.digests().table()
+                    : session.progress().table();
+            return !session.connection()
+                    .query(
+                            "SELECT FROM " + layout.quoted() + " t WHERE age(t.xmin) " + comparison
+                                    + " (SELECT age(xmin) FROM " + notes + " WHERE table_name = ?) LIMIT 1",
+                            _ -> true,
+                            layout.name())
+                    .isEmpty();
+        }
+    }
+}

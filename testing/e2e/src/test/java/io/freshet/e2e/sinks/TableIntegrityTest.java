@@ -1,0 +1,335 @@
+package io.freshet.e2e.sinks;
+
+import static io.freshet.e2e.sinks.SinkTrial.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.TestCluster;
+import io.freshet.servers.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sink is current only while its table equals its view, and deletes no rows but from a table that is its own. */
+class TableIntegrityTest {
+    /** What leaves no row but the sink's, or none at all. */
+    private static final List<String> LOSSES = List.of(
+            "DELETE FROM %1$s WHERE k %% 5 = 1",
+            "DELETE FROM %1$s",
+            "TRUNCATE %1$s",
+            "DROP TABLE %1$s",
+            "VACUUM FULL %1$s",
+            "ALTER TABLE %1$s DROP v; ALTER TABLE %1$s ADD v text",
+            "ALTER TABLE %1$s ALTER k TYPE bigint",
+            "DELETE FROM freshet_progress WHERE table_name = '%1$s'",
+            "DELETE FROM freshet_digests WHERE table_name = '%1$s'",
+            "CREATE TABLE twin AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE twin RENAME TO %1$s");
+
+    /** What only the sink that was there may undo. */
+    private static final List<String> EDITS = List.of(
+            "UPDATE %1$s SET v = 'precious' WHERE k = (SELECT min(k) FROM %1$s)",
+            "INSERT INTO %1$s (k, v) VALUES (-1, 'precious')");
+
+    private static SinkTrial trial;
+    private static PostgresServer server;
+
+    @BeforeAll
+    static void start() {
+        server = PostgresServer.start("wal_level = logical");
+        trial = new SinkTrial(TestCluster.shared());
+    }
+
+    @AfterEach
+    void dropSinks() throws SQLException {
+        trial.dropSinks();
+    }
+
+    @AfterAll
+    static void stop() {
+        server.close();
+    }
+
+    static LongStream seeds() {
+        return SinkTrial.seeds();
+    }
+
+    private static List<String> target(String... statements) throws SQLException {
+        return SinkTrial.run(server.connect(), statements);
+    }
+
+    private static String sink(String name) {
+        return "CREATE SINK %1$s FROM %1$s INTO POSTGRES (url '%2$s', table '%1$s', key (k))"
+                .formatted(name, server.url("postgres"));
+    }
+
+    private static List<String> rowsOf(String table) throws SQLException {
+        return target("SELECT to_json(r)::text FROM (SELECT k, v FROM " + table + ") r");
+    }
+
+    private static void createSink(String name, int rows) throws Exception {
+        trial.createView(name, rows);
+        trial.sql(sink(name));
+        awaitEqual(name);
+    }
+
+    private static void awaitEqual(String name) throws Exception {
+        trial.awaitEqual(name, () -> rowsOf(name));
+    }
+
+    private static void assertKeepsPrecious(String name, String statement) throws SQLException {
+        trial.assertRefused("55000", "rows that no sink wrote", statement);
+        assertThat(target("SELECT v FROM " + name)).contains("precious");
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whateverHappensToItsTable(long seed) throws Exception {
+        Random random = new Random(seed);
+        String name = "struck_table_" + seed;
+        createSink(name, 30);
+        for (int round = 0; round < SinkTrial.ROUNDS; round++) {
+            SinkTrial.Absence absence = trial.leave(name, random);
+            boolean isEdit = random.nextInt(3) == 0;
+            List<String> events = isEdit ? EDITS : LOSSES;
+            String event = events.get(random.nextInt(events.size())).formatted(name);
+            System.out.printf("seed %d, round %d: %s, %s%n", seed, round, event, absence);
+            // The server may choose it as the victim of a deadlock with the sink.
+            eventually(() -> target(event));
+            if (isEdit && absence == SinkTrial.Absence.DROPPED) {
+                assertKeepsPrecious(name, sink(name));
+                target("DELETE FROM " + name + " WHERE v = 'precious'");
+            }
+            trial.change(name, random);
+            trial.comeBack(name, absence, sink(name), () -> rowsOf(name));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE", "DELETE FROM"})
+    void refusesATableThatItsUserHasRefilled(String emptying) throws Exception {
+        String name = "refilled_" + emptying.length();
+        createSink(name, 3);
+        trial.sql("ALTER SINK " + name + " STOP");
+        target(emptying + " " + name, "INSERT INTO " + name + " VALUES (42, 'precious')");
+        assertKeepsPrecious(name, "ALTER SINK " + name + " START");
+        trial.sql("DROP SINK " + name);
+        assertKeepsPrecious(name, sink(name));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 120_000})
+    void repairsRowsThatNoChangeMeets(int rows) throws Exception {
+        String name = "edited_" + rows;
+        createSink(name, rows);
+        try (SinkTrial.Churn _ = trial.churn(name)) {
+            target(
+                    "UPDATE %1$s SET v = 'forged' WHERE k = 2; DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, 'forged')"
+                            .formatted(name));
+            eventually(() -> assertThat(target("SELECT v FROM " + name + " WHERE k IN (-1, 2, 3) ORDER BY k"))
+                    .containsExactly("v2", "v3"));
+        }
+    }
+
+    @Test
+    void takesOverATableThatHasNoDigest() throws Exception {
+        createSink("earlier", 5);
+        trial.sql("ALTER SINK earlier STOP");
+        target("DROP TABLE freshet_digests", "DELETE FROM earlier WHERE k = 1");
+        trial.sql("ALTER SINK earlier START");
+        awaitEqual("earlier");
+    }
+
+    @Test
+    void writesNoKeyTwiceOnceItsIndexIsDropped() throws Exception {
+        createSink("unindexed", 3);
+        target("DROP INDEX "
+                + target("SELECT indexname FROM pg_indexes WHERE tablename = 'unindexed'")
+                        .getFirst());
+        trial.sql("INSERT INTO orders.unindexed VALUES (4, 1, 'again')");
+        trial.awaitReason("unindexed", "several rows have (k)=(1)");
+        assertThat(rowsOf("unindexed")).hasSize(3);
+    }
+
+    @Test
+    void writesNothingOnceItsDropIsAnswered() throws Exception {
+        createSink("late", 1);
+        int holder = trial.holderOf("late");
+        try (Connection user = server.connect()) {
+            user.setAutoCommit(false);
+            user.createStatement().execute("LOCK late IN EXCLUSIVE MODE");
+            trial.sql("UPDATE orders.late SET v = 'of the sink'");
+            server.await("EXISTS (SELECT FROM pg_locks WHERE relation = 'late'::regclass AND NOT granted)");
+            trial.cluster().pause("gateway-" + holder);
+            try {
+                SinkTrial.run(trial.cluster().connect(3 - holder), "DROP SINK late");
+                assertThat(target("SELECT pid FROM pg_locks WHERE relation = 'late'::regclass AND NOT granted"))
+                        .isEmpty();
+                assertThat(target("SELECT token FROM freshet_progress WHERE table_name = 'late'"))
+                        .containsExactly(Long.toString(Long.MAX_VALUE));
+            } finally {
+                trial.cluster().resume("gateway-" + holder);
+            }
+        }
+        eventually(() -> assertThat(trial.sql("SELECT name FROM freshet.sinks")).isEmpty());
+    }
+
+    @Test
+    void aHolderThatIsOutrankedDoesNotMakeItsTableAgain() throws Exception {
+        createSink("outranked", 1);
+        eventually(
+                () -> target(
+                        "UPDATE freshet_progress SET epoch = epoch + 1, stamp = 0 WHERE table_name = 'outranked'; DROP TABLE outranked"));
+        trial.awaitReason("outranked", "a sink that was started later");
+        assertThat(target("SELECT to_regclass('outranked')")).containsOnlyNulls();
+    }
+
+    @Test
+    void throwsAwayALoadThatWasDroppedWhileItsTargetWasDown() throws Exception {
+        trial.createView("stranded", 10);
+        target("CREATE SCHEMA far", "CREATE TABLE far.stranded (k int PRIMARY KEY, v text)");
+        String staged = "SELECT count(*) FROM pg_tables WHERE schemaname = 'far' AND tablename LIKE 'freshet_stage%'";
+        Connection lock = server.connect();
+        lock.setAutoCommit(false);
+        lock.createStatement().execute("LOCK far.stranded IN SHARE MODE");
+        trial.sql(sink("stranded").replace("table 'stranded'", "table 'far.stranded'"));
+        server.await("EXISTS (SELECT FROM pg_locks WHERE relation = 'far.stranded'::regclass AND NOT granted)");
+        server.stop("fast");
+        try (lock) {
+            trial.sql("DROP SINK stranded");
+        } finally {
+            server.startAgain();
+        }
+        eventually(() -> assertThat(target(staged)).containsExactly("0"));
+    }
+
+    @Test
+    void storesNoValueThatTheTableWouldAlter() throws Exception {
+        target("CREATE TABLE cutting (k int, v varchar(3))");
+        createSink("cutting", 1);
+        trial.sql("UPDATE orders.cutting SET v = 'abc  '");
+        trial.awaitReason("cutting", "doesn't keep a value");
+        trial.sql("DROP SINK cutting", sink("cutting"));
+        trial.awaitReason("cutting", "doesn't keep a value");
+        assertThat(target("SELECT v FROM cutting")).containsExactly("v1");
+        trial.sql("UPDATE orders.cutting SET v = 'ab '");
+        awaitEqual("cutting");
+    }
+
+    @Test
+    void refusesATableThatItCouldNotKeep() throws Exception {
+        trial.createView("unfit", 1);
+        String columns = "CREATE TABLE unfit (k int, v text";
+        for (List<String> each : List.of(
+                List.of(
+                        columns + ") PARTITION BY RANGE (k); CREATE UNLOGGED TABLE part PARTITION OF unfit DEFAULT",
+                        "unlogged"),
+                List.of(columns + ") PARTITION BY HASH (v)", "partitioned by something outside the key"),
+                List.of(columns + "); CREATE TABLE heir () INHERITS (unfit)", "inherits"),
+                List.of(columns + ", more int NOT NULL)", "has no default"),
+                List.of(columns + " GENERATED ALWAYS AS (k::text) STORED)", "GENERATED ALWAYS"),
+                List.of(columns + " UNIQUE); CREATE TABLE referring (v text REFERENCES unfit (v))", "DEFERRABLE"))) {
+            target(each.getFirst());
+            trial.assertRefused("55000", each.getLast(), sink("unfit"));
+            target("DROP TABLE unfit CASCADE");
+        }
+        target("CREATE TABLE named (k int, v name)");
+        trial.sql("CREATE MATERIALIZED VIEW named AS SELECT k, v::citext FROM orders.unfit");
+        trial.assertRefused("55000", "can't hold every citext", sink("named"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "DEFERRABLE"})
+    void letsRowsTradeAUniqueValue(String timing) throws Exception {
+        String name = "traded_" + timing.length();
+        target("CREATE TABLE %s (k int, v text NOT NULL UNIQUE %s, own int GENERATED ALWAYS AS IDENTITY)"
+                .formatted(name, timing));
+        createSink(name, 3);
+        List<String> own = target("SELECT own FROM " + name + " ORDER BY k");
+        trial.sql("UPDATE orders." + name + " SET v = 'v' || (3 - id) WHERE id <= 2");
+        awaitEqual(name);
+        assertThat(target("SELECT own FROM " + name + " ORDER BY k")).isEqualTo(own);
+    }
+
+    @Test
+    void dropsTheIndexOfAnEarlierKey() throws Exception {
+        createSink("rekeyed", 1);
+        trial.sql(
+                "DROP SINK rekeyed",
+                "INSERT INTO orders.rekeyed VALUES (2, 1, 'other')",
+                sink("rekeyed").replace("(k)", "(k, v)"));
+        awaitEqual("rekeyed");
+    }
+
+    @Test
+    void makesAColumnForCharactersOfAnyLength() throws Exception {
+        trial.createView("padded", 1);
+        trial.sql(
+                "CREATE OR REPLACE MATERIALIZED VIEW padded AS SELECT k, max(v::char(3)) AS v FROM orders.padded GROUP BY k",
+                sink("padded"));
+        awaitEqual("padded");
+    }
+
+    @Test
+    void servesTwoRolesInOneSchema() throws Exception {
+        target(
+                "CREATE SCHEMA common; CREATE ROLE ann LOGIN PASSWORD 'p'; CREATE ROLE bob LOGIN PASSWORD 'p'; GRANT ALL ON SCHEMA common TO ann, bob");
+        for (String role : List.of("ann", "bob")) {
+            String name = "of_" + role;
+            trial.createView(name, 2);
+            trial.sql(sink(name).replaceFirst("//.*@", "//" + role + ":p@").replace("table '", "table 'common."));
+            trial.awaitEqual(name, () -> rowsOf("common." + name));
+        }
+        assertThat(target("SELECT table_name FROM common.freshet_progress_bob WHERE frontier IS NOT NULL"))
+                .containsExactly("of_bob");
+    }
+
+    @Test
+    void leavesNoStatementInASessionThatAPoolerMayShare() throws Exception {
+        try (FakePooler pooler = new FakePooler(server.port())) {
+            trial.createView("pooled", 1);
+            trial.sql(sink("pooled").replace(server.port() + "/postgres", pooler.port() + "/postgres?sslmode=disable"));
+            for (int step = 0; step < 8; step++) {
+                trial.sql("UPDATE orders.pooled SET v = v || '.'");
+                awaitEqual("pooled");
+            }
+            trial.sql("DROP SINK pooled");
+            assertThat(pooler.namedStatements()).isZero();
+        }
+    }
+
+    @Test
+    void followsWiderTypesButNoOtherColumns() throws Exception {
+        target(
+                "CREATE TABLE priced (k int PRIMARY KEY, v numeric(8, 2), fax int); ALTER TABLE priced REPLICA IDENTITY FULL",
+                "INSERT INTO priced VALUES (1, 10.5); CREATE PUBLICATION priced FOR TABLE priced");
+        trial.sql(
+                "CREATE SOURCE prices FROM POSTGRES (primary '" + server.url("postgres") + "', publication 'priced')",
+                "CREATE MATERIALIZED VIEW widened AS SELECT k, v FROM prices.priced",
+                "CREATE MATERIALIZED VIEW failed AS SELECT k, v, fax FROM prices.priced",
+                sink("widened"),
+                sink("failed"));
+        try {
+            awaitEqual("widened");
+            target(
+                    "ALTER TABLE priced ALTER v TYPE numeric(12, 4), ALTER k TYPE bigint, DROP fax",
+                    "INSERT INTO priced VALUES (1e10, 7.0625)");
+            eventually(() -> assertThat(rowsOf("widened"))
+                    .containsExactlyInAnyOrder("{\"k\":1,\"v\":10.5000}", "{\"k\":10000000000,\"v\":7.0625}"));
+            eventually(() -> trial.assertRefused("42703", "fax", "SELECT fax FROM prices.priced"));
+            trial.assertRefused(
+                    "2BP01",
+                    "sink failed depends",
+                    "CREATE OR REPLACE MATERIALIZED VIEW failed AS SELECT k, v FROM prices.priced");
+        } finally {
+            trial.sql("DROP SOURCE prices CASCADE");
+        }
+    }
+}
