@@ -28,4 +28,12 @@ A subscriber from an earlier frontier was sent the difference from rows that it 
 
 **Test.** The script, seen failing without the fix, and `ShardTest.aFillThatCorrectsAViewAtItsFrontierEndsItsHistory`, which needs the new methods.
 
-**Left**, by reading. If a shard also loses a view's last steps during the upgrade, a subscriber at the refilled frontier is taken to have the refilled rows.
+## The same, after a shard lost the view's last steps
+
+The developer found it by reading. The fill then moves the frontier, so it left no tombstone, and a subscriber at the refilled frontier was taken to have the refilled rows.
+
+**Fix.** The shard tells mirrors how far the view may have come in what it lost. If an earlier release planned the view, `AFTER` that very frontier gives `72000`. No other is in doubt: earlier ones are in the history from before the fill, or in none.
+
+**Not chosen.** A tombstone there would also refuse every earlier frontier, after any upgrade in which the view was a step behind.
+
+**Test.** `RenewalSimulationTest.aFrontierWhoseRowsTheStoresHaveLostIsRefused`. It shows the refusal, and not wrong rows, which take two builds.

@@ -32,4 +32,11 @@ public record Moment(
     public Moment restrict(Collection<String> sources) {
         return new Moment(seq, timeMicros, tickMicros, frontier.restrict(sources), namesVersion);
     }
+
+    /** This moment, which is not to be shown under the names of a catalog before that version either. */
+    public Moment namedFrom(long catalogVersion) {
+        return catalogVersion > (namesVersion == null ? 0 : namesVersion)
+                ? new Moment(seq, timeMicros, tickMicros, frontier, catalogVersion)
+                : this;
+    }
 }

@@ -169,12 +169,9 @@ final class CatalogEdit {
 
     /** Gives a source these tables. A name that passes to another brings the revocations that wait for it. */
     private void setTables(PostgresSourceDef source, List<TableDef> tables, Set<Long> lost) {
-        for (TableDef table : tables) {
-            if (!next.hasRelation(table.relation())) {
-                roleChanges.addAll(
-                        next.rights().defaultGrants(next.rights().ownerOf(source.id()), source.id(), table.relation()));
-            }
-        }
+        settleRoles();
+        roleChanges.addAll(new FirstGrants(next, source).on(tables));
+        tables.stream().filter(table -> !next.hasRelation(table.relation())).forEach(this::passComments);
         Map<Revocation, Optional<Long>> holders = new HashMap<>();
         next.roles().all().forEach(role -> role.unsettled().forEach(each -> holders.put(each, holderOf(each))));
         next.setTables(source.name(), tables, lost);
@@ -182,6 +179,18 @@ final class CatalogEdit {
             role.unsettled().stream()
                     .filter(each -> !holderOf(each).equals(holders.get(each)))
                     .forEach(each -> revoke(role.id(), each));
+        }
+    }
+
+    private void passComments(TableDef table) {
+        Upstream upstream = table.upstream();
+        Long namesake = upstream == null ? null : upstream.namesake();
+        if (namesake != null) {
+            next.properties(Property.Comment.class)
+                    .filter(comment -> comment.object() == namesake)
+                    .toList()
+                    .forEach(comment ->
+                            next.set(new Property.Comment(table.relation(), comment.column(), comment.text())));
         }
     }
 

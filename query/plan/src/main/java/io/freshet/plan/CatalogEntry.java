@@ -69,6 +69,9 @@ public sealed interface CatalogEntry
         @Tag(23)
         @Since(6)
         TRADED,
+        @Tag(24)
+        @Since(6)
+        DEPARTED,
         @Tag(40)
         FROZEN,
         @Tag(50)

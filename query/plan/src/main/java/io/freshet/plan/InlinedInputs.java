@@ -3,7 +3,10 @@ package io.freshet.plan;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.TypeDetail;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +38,32 @@ final class InlinedInputs {
             }
         }
         catalog.definitions().forEach(view -> checkUses(view.relation(), view.words()));
+        changed.stream().sorted().flatMap(id -> catalog.inlined(id).stream()).forEach(this::refuseCycle);
+    }
+
+    /** Another transaction may have made a view read this one since it was bound. A view counts as it is coming to be. */
+    private void refuseCycle(InlinedDef definition) {
+        Set<Long> reached = new HashSet<>();
+        Deque<Long> left = new ArrayDeque<>(definition.query().inputs().toList());
+        while (!left.isEmpty()) {
+            long next = left.remove();
+            if (next == definition.id()) {
+                throw new SqlException(
+                        SqlState.INVALID_OBJECT_DEFINITION, definition.name() + " would depend on itself");
+            }
+            if (reached.add(next)) {
+                catalog.inlined(next).ifPresent(inner -> inner.query().inputs().forEach(left::add));
+                catalog.viewOfRelation(next)
+                        .map(view -> catalog.replacements.draftOf(view).orElse(view))
+                        .ifPresent(view -> {
+                            view.words().inlined().forEach(left::add);
+                            view.meanings().stream()
+                                    .filter(input -> view.words().mentions().isEmpty()
+                                            || view.words().names(input))
+                                    .forEach(input -> left.add(input.relation()));
+                        });
+            }
+        }
     }
 
     private void checkUses(long user, Wording wording) {

@@ -4,18 +4,21 @@ import io.freshet.core.Frontier;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleChange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Something that the catalog knows of an object of any kind. It ends with that object. */
 public sealed interface Property extends CatalogEntry {
     long object();
 
-    /** Whether a statement said so. The others are the catalog's own notes, which a new history starts without. */
+    /** Whether it holds what a statement said. The others are the catalog's own notes, which a new history starts without. */
     default boolean isDeclared() {
         return this instanceof Owner
                 || this instanceof Comment
                 || this instanceof Setting
-                || this instanceof DefaultGrant;
+                || this instanceof DefaultGrant
+                || this instanceof Departed;
     }
 
     default boolean belongsIn(Catalog catalog) {
@@ -88,11 +91,21 @@ public sealed interface Property extends CatalogEntry {
      * Where in the log of moments a view took a name that another has had, or an inlined query was replaced. The log fills it in.
      *
      * @param heads no client has a later frontier of what the name meant before
-     * @param floor the latest moment of its materialized views then. It shows no earlier one, so its name's frontier doesn't go back.
+     * @param floor the latest moment of its materialized views then
      */
     @Tag(25)
     record Naming(
             long object, @Nullable Frontier heads, @Nullable Frontier floor) implements Property {
+        /**
+         * What the view must have reached to be shown, so that its name's frontier goes back on no source. Its own latest moment won't
+         * do: that stands still while one of its sources is away, and the name's earlier view may have done without that source.
+         */
+        public Frontier leastFrontier(Catalog catalog) {
+            return heads == null
+                    ? Frontier.EMPTY
+                    : heads.restrict(floor == null ? catalog.storedSourcesOf(object) : floor.sources());
+        }
+
         @Override
         public Key key() {
             return new Key(Kind.NAMING, object);
@@ -156,6 +169,21 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public boolean belongsIn(Catalog catalog) {
             return catalog.has(object) && catalog.has(twin);
+        }
+    }
+
+    /**
+     * A table has left this PostgreSQL source without some of its default privileges. See {@link FirstGrants}.
+     *
+     * @param database that of its {@link Upstream.Original original}, like the oid; empty if that is not known
+     */
+    @Tag(91)
+    @Since(6)
+    record Departed(long object, long table, String database, long oid, List<RoleChange.SetPrivileges> lacked)
+            implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.DEPARTED, object, Long.toString(table));
         }
     }
 }

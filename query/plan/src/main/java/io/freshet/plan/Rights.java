@@ -107,11 +107,11 @@ public final class Rights {
     }
 
     /** The grants that a relation gets when this role makes it in this schema. */
-    public List<RoleChange> defaultGrants(long owner, long schema, long relation) {
+    public List<RoleChange.SetPrivileges> defaultGrants(long owner, long schema, long relation) {
         return catalog.properties(Property.DefaultGrant.class)
                 .filter(rule -> rule.object() == owner
                         && (rule.scope() == schema || rule.scope() == CatalogObject.DATABASE.id()))
-                .<RoleChange>map(rule -> new RoleChange.SetPrivileges(
+                .map(rule -> new RoleChange.SetPrivileges(
                         rule.grantee(), List.of(relation), List.of(rule.privilege()), true))
                 .toList();
     }

@@ -99,7 +99,6 @@ public final class Twins {
         ViewDef view = catalog.viewOfRelation(old).orElse(null);
         return view != null
                 && view.meansTheSameAs(made)
-                && (view.isPlannedAs(made) || !made.words().mayFixTime())
                 && view.words().mentions().equals(made.words().mentions())
                 && Objects.equals(view.timeZone(), made.timeZone())
                 && Stream.of(view, made)

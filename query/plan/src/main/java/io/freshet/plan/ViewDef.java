@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +59,6 @@ public record ViewDef(
 
     /** Lower ids are kept for what is built in. */
     private static final long DERIVED_ID_BIT = 1L << 62;
-
-    private static final Pattern MAY_FIX_A_TIME =
-            Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b(?!\\s*\\()");
 
     /**
      * The point in the log of moments that divides two definitions.
@@ -473,7 +469,7 @@ public record ViewDef(
                 || (hasTextOf(made)
                         && failure == null
                         && meanings().equals(made.meanings())
-                        && !MAY_FIX_A_TIME.matcher(sql).find());
+                        && !made.words().mayFixTime());
     }
 
     private boolean hasTextOf(ViewDef other) {

@@ -353,7 +353,8 @@ final class Leadership {
                     declaredVersion,
                     state.catalog().runningViews().stream().map(ViewRef::of).toList(),
                     state.catalog().replacements().closed(),
-                    state.catalog().replacements().frozen());
+                    state.catalog().replacements().frozen(),
+                    state.catalog().namesVersion());
             // Holds and late verdicts of PostgreSQL's sources are arranged for all sources at once.
             finder.serve(
                     state.catalog().followed().isEmpty()

@@ -53,7 +53,7 @@ record Read(
                 if (rows == null) {
                     return false;
                 }
-                pass(rows, pinned == null ? latest : pinned);
+                pass(rows, pinned == null ? view.shownNow(latest) : pinned);
             }
             case Past.Unknown _ ->
                 fail(new SqlError(

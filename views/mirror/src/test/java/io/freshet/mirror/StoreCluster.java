@@ -109,7 +109,7 @@ final class StoreCluster {
                             sim.node(name).instance(Gateway.class).mirror().adopt(catalog));
         }
         controller.execute(
-                () -> admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of(), List.of()));
+                () -> admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of(), List.of(), 0));
     }
 
     FakeWorker startWorker(int number, List<ViewDef> views, long rank) {

@@ -3,6 +3,7 @@ package io.freshet.store;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
 import io.freshet.runtime.Env;
@@ -44,6 +45,7 @@ public final class StoreAdmin {
 
     private ShardMap map;
     private long catalogVersion = -1;
+    private long namesVersion;
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
     private List<Long> frozenViews = List.of();
@@ -100,7 +102,8 @@ public final class StoreAdmin {
     }
 
     /** Declares all the views of a committed catalog. Each shard is told until it has that version or a later one. */
-    public void declare(long version, List<ViewRef> all, List<Long> replaced, List<Long> frozen) {
+    public void declare(long version, List<ViewRef> all, List<Long> replaced, List<Long> frozen, long names) {
+        namesVersion = names;
         frozenViews = List.copyOf(frozen);
         closedViews = List.copyOf(replaced);
         catalogVersion = version;
@@ -352,7 +355,8 @@ public final class StoreAdmin {
                     own,
                     closedViews,
                     new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray()),
-                    frozenViews));
+                    frozenViews,
+                    namesVersion > 0 && ClusterVersion.spoken() >= 6 ? namesVersion : null));
         }
     }
 }

@@ -94,6 +94,8 @@ final class AccessBinder {
         for (String name : drop.names()) {
             if (drop.ifExists() && catalog.roles().find(name).isEmpty()) {
                 notices.add("role \"" + name + "\" does not exist, skipping");
+                // It changes nothing, but a second try must also wait for the gateways that missed the first.
+                changes.add(new RoleChange.Drop(context.environment.newIds().getAsLong()));
             } else {
                 changes.add(new RoleChange.Drop(role(name)));
             }

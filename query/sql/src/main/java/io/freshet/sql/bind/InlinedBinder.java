@@ -10,13 +10,11 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
-import io.freshet.plan.Dependents;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
@@ -229,15 +227,6 @@ final class InlinedBinder {
         }
         CatalogChange change = new CatalogChange.DefineInlined(next);
         Catalog changed = catalog.apply(change);
-        for (ViewDef coming : catalog.replacements().requested()) {
-            if (coming.words().editions().contains(old.edition())
-                    && Dependents.of(coming.relation(), changed).contains(next.id())) {
-                throw new SqlException(
-                        SqlState.INVALID_OBJECT_DEFINITION,
-                        next.name() + " would depend on itself, through the new definition of materialized view "
-                                + coming.name());
-            }
-        }
         return Lists.concat(
                 List.of(change),
                 Lists.map(

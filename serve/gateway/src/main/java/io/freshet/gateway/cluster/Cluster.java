@@ -25,7 +25,6 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
-import io.freshet.plan.Property;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
@@ -189,9 +188,20 @@ public final class Cluster {
         return catalog.namesVersion() == 0
                 ? wanted
                 : names.stream()
-                        .flatMap(name -> name.namingIn(catalog).map(Property.Naming::floor).stream())
-                        .map(Frontier::withoutTime)
+                        .flatMap(name -> name.namingIn(catalog).stream())
+                        .map(naming -> withoutFutureTime(naming.leastFrontier(catalog)))
                         .reduce(wanted, Frontier::join);
+    }
+
+    /** Time starts again once the clocks have been set back and no view reads it. */
+    private Frontier withoutFutureTime(Frontier frontier) {
+        Frontier heads = controller.heads();
+        return frontier.has(Frontier.TIME)
+                        && heads.has(Frontier.TIME)
+                        && frontier.position(Frontier.TIME) - heads.position(Frontier.TIME)
+                                > Watch.TimeCheck.TOLERANCE_MICROS
+                ? frontier.withoutTime()
+                : frontier;
     }
 
     /** The error that has {@link #withCurrentCatalog} bind a statement again. */

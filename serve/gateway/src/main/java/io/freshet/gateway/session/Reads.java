@@ -40,6 +40,7 @@ import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
@@ -149,7 +150,7 @@ final class Reads {
     }
 
     /** Waits until the view has all that was committed before now. One that the transaction has made is computed when it is read. */
-    CompletableFuture<Result> refresh(Job job, ViewDef view) {
+    CompletableFuture<Result> refresh(Job job, ViewDef view, Catalog bound) {
         Cluster cluster = session.cluster;
         long[] firstTick = {Long.MAX_VALUE};
         return Futures.repeat(() -> !session.transactions.current().isStored(view)
@@ -162,7 +163,10 @@ final class Reads {
                                             && moment.frontier().hasAll(view.sources()))
                                     .findFirst()
                                     .orElse(null);
-                            if (cluster.catalog().view(view.id()).isEmpty()) {
+                            // If the name has passed to another view before that moment, it is the other that must get
+                            // there.
+                            if (cluster.catalog().view(view.id()).isEmpty()
+                                    || (fresh != null && !fresh.isNamedBy(bound.version()))) {
                                 throw Cluster.namesChanged();
                             }
                             return fresh == null

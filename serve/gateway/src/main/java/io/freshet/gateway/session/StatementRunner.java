@@ -175,7 +175,7 @@ final class StatementRunner {
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);
-            case Bound.Refresh(ViewDef view) -> reads.refresh(job, view);
+            case Bound.Refresh(ViewDef view) -> reads.refresh(job, view, planned.catalog());
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);
             case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
             case Bound.DeclareCursor cursor -> reads.declare(job, text, cursor, execution);

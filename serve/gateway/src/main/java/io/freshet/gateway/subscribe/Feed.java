@@ -5,6 +5,7 @@ import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -49,9 +50,8 @@ public final class Feed implements AutoCloseable {
     private final User user;
     private final Consumer<Catalog> permission;
     private final ViewDef view;
-    private final List<ColumnDef> columns;
     private final @Nullable Projection projection;
-    private final Viewpoint viewpoint;
+    private final Terms terms;
     private final Consumer<Lag> onLag;
     private final Consumer<Feed> onReady;
     private final Consumer<Feed> onClose;
@@ -63,11 +63,16 @@ public final class Feed implements AutoCloseable {
 
     private final long openedAt;
     private final boolean speaksEachSecond;
+    private final boolean resumes;
     private long noticedAt;
     private long spokeAt;
     private boolean owesSilence;
     private long lineAt;
     private boolean mayRepeat;
+    private boolean isOpen;
+
+    /** Whether the store has dropped its view, and only a later catalog can tell if the name still stands for one. */
+    private boolean awaitsCatalog;
 
     /** Whether it was opened without an update, and has had no notice since. */
     private boolean isUntold;
@@ -82,6 +87,9 @@ public final class Feed implements AutoCloseable {
 
     /** An update that waits for the catalog which its moment names. */
     private @Nullable Update early;
+
+    /** One whose rows are being added up for a plain view. */
+    private @Nullable CompletableFuture<Update> projected;
 
     private @Nullable Moment delivered;
 
@@ -106,11 +114,11 @@ public final class Feed implements AutoCloseable {
         this.user = user;
         this.permission = permission;
         this.view = request.view();
-        this.columns = terms.columns();
         this.projection =
                 terms.outputs() == null ? null : new Projection(view.columns().size(), terms.outputs());
-        this.viewpoint = terms.viewpoint();
+        this.terms = terms;
         this.undated = request.after();
+        this.resumes = request.after() != null;
         this.onLag = onLag;
         this.onReady = onReady;
         this.onClose = onClose;
@@ -127,7 +135,7 @@ public final class Feed implements AutoCloseable {
 
     /** Those of the rows that it gives. */
     public List<ColumnDef> columns() {
-        return columns;
+        return terms.columns();
     }
 
     public ViewDef view() {
@@ -136,12 +144,14 @@ public final class Feed implements AutoCloseable {
 
     /** The update's frontier as the client gets it. Any thread may ask. */
     public Frontier frontierOf(Update update) {
-        return viewpoint.shown(cluster.history().shown(update.moment().frontier()));
+        return terms.viewpoint().shown(cluster.history().shown(update.moment().frontier()));
     }
 
     /** Tells a format of this feed from the same one of feeds that write other frontiers. */
     public Object keyOf(Object format) {
-        return viewpoint.entry().sources().isEmpty() ? format : List.of(format, viewpoint.entry());
+        return terms.viewpoint().entry().sources().isEmpty()
+                ? format
+                : List.of(format, terms.viewpoint().entry());
     }
 
     /**
@@ -195,6 +205,7 @@ public final class Feed implements AutoCloseable {
         return Futures.andFinally(woken, timer::cancel).thenApply(done -> {
             first = pull();
             isUntold = first == null;
+            isOpen = true;
             return done;
         });
     }
@@ -228,12 +239,55 @@ public final class Feed implements AutoCloseable {
             }
             return update;
         } catch (SqlException e) {
-            failure = cluster.failingRows().concealed(e, user, List.of(view));
+            awaitsCatalog = isBoundToWhatIsGone(e)
+                    && cluster.catalog()
+                            .viewOfRelation(view.relation())
+                            .filter(present -> present.id() == view.id())
+                            .isPresent()
+                    && terms.areNamedIn(cluster.catalog());
+            failure = awaitsCatalog ? null : explained(e);
             return null;
         }
     }
 
+    /** It may have been bound by a catalog that was out of date, and its statement can no longer be bound again. */
+    private boolean isBoundToWhatIsGone(SqlException e) {
+        return isOpen && delivered == null && e.state() == SqlState.UNDEFINED_TABLE;
+    }
+
+    private SqlException explained(SqlException e) {
+        return isBoundToWhatIsGone(e) && terms.areNamedIn(cluster.catalog())
+                ? new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD, "view \"" + view.name() + "\" has been made again: subscribe afresh")
+                : cluster.failingRows().concealed(e, user, List.of(view));
+    }
+
     private @Nullable Update next() {
+        if (projection == null) {
+            return nextStored();
+        }
+        if (projected == null) {
+            Update stored = nextStored();
+            if (stored == null) {
+                return null;
+            }
+            projected = projection.of(stored, delivered == null && !resumes, cluster.env());
+            if (!projected.isDone()) {
+                Futures.onDone(projected, () -> onReady.accept(this));
+            }
+        }
+        if (!projected.isDone()) {
+            return null;
+        }
+        if (projected.isCompletedExceptionally()) {
+            throw Futures.toError(projected.exceptionNow()).toException();
+        }
+        Update update = projected.resultNow();
+        projected = null;
+        return update;
+    }
+
+    private @Nullable Update nextStored() {
         Update update = early != null ? early : subscription.poll();
         if (update != null && !update.moment().isNamedBy(allowedAtVersion)) {
             if (early == null) {
@@ -245,7 +299,7 @@ public final class Feed implements AutoCloseable {
             return null;
         }
         early = null;
-        return update == null || projection == null ? update : projection.of(update);
+        return update;
     }
 
     private void letGo() {
@@ -276,8 +330,11 @@ public final class Feed implements AutoCloseable {
             checkPrivilege();
             checkTime(delivered);
             checkLag();
+            if (awaitsCatalog) {
+                wakeReader();
+            }
         } catch (SqlException e) {
-            end(e);
+            end(failure != null ? failure : explained(e));
         }
     }
 

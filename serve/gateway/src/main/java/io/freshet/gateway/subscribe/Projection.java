@@ -8,25 +8,52 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.LazyRows;
+import io.freshet.mirror.contents.Query;
+import io.freshet.runtime.Env;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Makes a plain view's rows from those of the materialized view under it, which has {@code width} columns. Any thread may use it. */
 public record Projection(int width, List<Expr> outputs) {
-    /** A small update that only loses columns is projected at once, and once for all who see it so. */
-    Update of(Update update) {
+    /**
+     * A small update that only loses columns is projected at once, and once for all who see it so. A big one is added up first, off the loop.
+     *
+     * @param onlyAdds whether it is a first snapshot, whose lines can't cancel each other
+     */
+    CompletableFuture<Update> of(Update update, boolean onlyAdds, Env env) {
         boolean isLight = !update.isStreamed()
                 && update.heapBytes() <= Feed.BIG_UPDATE_BYTES
                 && outputs.stream().noneMatch(Exprs::canFail);
         if (update.changes().isEmpty() || isLight) {
             return update.encoding(this, _ -> {
                 RowBatch rows = project(update.changes());
-                return new Update(update.moment(), rows.isEmpty() ? List.of() : List.of(rows), update.arrivedNanos());
+                return CompletableFuture.completedFuture(with(update, rows.isEmpty() ? List.of() : List.of(rows)));
             });
         }
-        return new Update(update.moment(), lazily(update.changes()), update.arrivedNanos());
+        if (onlyAdds || update.changes().size() == 1 || keepsEveryColumn()) {
+            return CompletableFuture.completedFuture(with(update, lazily(update.changes())));
+        }
+        return update.encoding(
+                this,
+                _ -> Query.sum(env, outputs.stream().map(Expr::type).toList(), lazily(update.changes()))
+                        .thenApply(rows -> with(update, rows)));
+    }
+
+    private static Update with(Update update, List<RowBatch> changes) {
+        return new Update(update.moment(), changes, update.arrivedNanos());
+    }
+
+    private boolean keepsEveryColumn() {
+        return outputs.stream()
+                        .flatMap(output ->
+                                output instanceof Expr.Column column ? Stream.of(column.index()) : Stream.empty())
+                        .distinct()
+                        .count()
+                == width;
     }
 
     public List<RowBatch> lazily(List<RowBatch> rows) {

@@ -65,6 +65,13 @@ public record Terms(
                 Viewpoint.NONE);
     }
 
+    /** Whether the name that was found still stands for anything. */
+    boolean areNamedIn(Catalog catalog) {
+        return premises.stream()
+                .anyMatch(premise -> premise instanceof Premise.NameMeans name
+                        && catalog.relationNamed(name.name()).isPresent());
+    }
+
     /** Fails once the name means something else, or the user has lost its rights. */
     void check(Catalog catalog, User user) {
         for (Premise premise : premises) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.sim.Simulation;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name that passes to another view does so at one moment, for every reader and subscriber. */
 class RenamingSimulationTest {
@@ -164,6 +166,62 @@ class RenamingSimulationTest {
 
         assertThat(one.run("CREATE OR REPLACE VIEW plain AS TABLE next").state())
                 .isEqualTo("42P17");
+    }
+
+    @Test
+    void norMayTheTwoBeReplacedAtOneInstant() {
+        succeed(one, "BEGIN; CREATE OR REPLACE VIEW plain AS TABLE next");
+        succeed(two, "CREATE OR REPLACE MATERIALIZED VIEW next AS TABLE plain");
+
+        assertThat(one.run("COMMIT").state()).isEqualTo("42P17");
+        assertThat(succeed(one, "SELECT concat_ws(' ', plain.n, next.n) FROM plain, next"))
+                .isEqualTo("1 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE live", "DECLARE c CURSOR FOR SUBSCRIBE live; FETCH 1 FROM c"})
+    void aGatewayThatHasMissedTheSwapDoesNotShowAnOldViewThatIsBehind(String read) {
+        sim.network()
+                .cut((from, to) -> (from.startsWith("controller-") && to.equals("gateway-2"))
+                        || (from.startsWith("worker-") && to.startsWith("store-")));
+        succeed(one, SWAP);
+        sim.after(Duration.ofSeconds(15), sim.network()::heal);
+
+        assertThat(two.run(read).state()).isIn("57P03", "72000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(n)", "extract(epoch FROM now())"})
+    void aNameWaitsForAViewThatStandsStillBehindIt(String value) {
+        succeed(one, """
+                CREATE TABLE b.item (n int PRIMARY KEY);
+                CREATE MATERIALIZED VIEW shown AS SELECT %1$s FROM a.item GROUP BY ();
+                CREATE MATERIALIZED VIEW wider AS SELECT %1$s FROM (TABLE a.item UNION TABLE b.item) u GROUP BY ()""".formatted(value));
+        succeed(one, "SELECT 1 FROM shown, wider");
+        sim.network().cut((from, to) -> from.matches("b-.*") != to.matches("b-.*"));
+        sim.runFor(Duration.ofSeconds(2));
+        if (value.equals("sum(n)")) {
+            succeed(one, "INSERT INTO a.item VALUES (2)");
+        }
+        succeed(one, "REFRESH MATERIALIZED VIEW shown");
+        BigDecimal before = new BigDecimal(succeed(one, "TABLE shown"));
+        succeed(one, RENAME.formatted("shown", "old") + RENAME.formatted("wider", "shown"));
+        sim.after(Duration.ofSeconds(1), sim.network()::heal);
+
+        assertThat(new BigDecimal(succeed(one, "TABLE shown"))).isGreaterThanOrEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"72000, ; CREATE MATERIALIZED VIEW next AS TABLE a.item", "42P01, ''"})
+    void aSubscriberThatCameToAGatewayWhichMissedADropIsToldWhetherToComeBack(String state, String remaking) {
+        sim.network().cut((from, to) -> from.equals("gateway-2") != to.equals("gateway-2"));
+        succeed(one, "DROP MATERIALIZED VIEW next" + remaking);
+        succeed(two, "DECLARE c CURSOR FOR SUBSCRIBE next");
+        sim.network().heal();
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        sim.after(Duration.ofSeconds(5), sim.network()::heal);
+
+        assertThat(two.run("FETCH 1 FROM c").state()).isEqualTo(state);
     }
 
     @Test

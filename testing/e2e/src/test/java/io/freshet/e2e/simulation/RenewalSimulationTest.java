@@ -128,6 +128,21 @@ class RenewalSimulationTest {
     }
 
     @Test
+    void aFrontierWhoseRowsTheStoresHaveLostIsRefused() {
+        Frontier last = fillOutdated("SELECT id FROM a.ids");
+        List<SimNode> stores =
+                sim.config().names(Role.STORE).stream().map(sim::node).toList();
+        stores.forEach(SimNode::kill);
+        stores.forEach(store -> store.disk().wipe());
+        stores.forEach(SimNode::restart);
+        sim.runFor(Duration.ofSeconds(10));
+        run("INSERT INTO a.ids VALUES (3)");
+        renew();
+
+        assertThatThrownBy(() -> changesAfter(last)).hasMessageContaining("were corrected since");
+    }
+
+    @Test
     void aFrontierThatOnlyTheNewDefinitionShowedIsItsOwn() {
         fillOutdated("SELECT id FROM a.ids WHERE id > 1");
         ViewDef old = ids();

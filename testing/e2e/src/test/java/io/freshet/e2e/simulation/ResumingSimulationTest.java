@@ -150,6 +150,32 @@ class ResumingSimulationTest {
         succeed(client, "SET freshet.min_frontier = '" + frontier + "'; TABLE items");
     }
 
+    @Test
+    void theLinesOfAPlainViewsBigFrontierDoNotCancelEachOther() {
+        succeed(admin, """
+                CREATE TABLE a.staff (id int PRIMARY KEY, pay int, note text);
+                INSERT INTO a.staff SELECT i, i, repeat('x', 200) FROM generate_series(1, 5000) i;
+                CREATE MATERIALIZED VIEW staff AS TABLE a.staff; CREATE VIEW ids AS SELECT id FROM staff""");
+        succeed(client, "DECLARE c CURSOR FOR SUBSCRIBE ids");
+        linesUpToTheLastCommit();
+        succeed(admin, "UPDATE a.staff SET pay = pay + 1; DELETE FROM a.staff WHERE id = 7");
+
+        assertThat(linesUpToTheLastCommit()).containsExactly(List.of("-1", "7"));
+    }
+
+    private List<List<String>> linesUpToTheLastCommit() {
+        List<String> end = List.of(String.valueOf(succeed(admin, "SHOW freshet.last_commit")), "0", "");
+        List<List<String>> lines = new ArrayList<>();
+        for (int fetches = 0; fetches < 1000 && !lines.contains(end); fetches++) {
+            succeed(client, "FETCH 100000 FROM c");
+            lines.addAll(client.rows);
+        }
+        return lines.stream()
+                .filter(line -> !line.get(1).equals("0"))
+                .map(line -> line.subList(1, 3))
+                .toList();
+    }
+
     private void write(int n) {
         succeed(admin, "INSERT INTO a.item VALUES (%d) ON CONFLICT (n) DO UPDATE SET n = excluded.n".formatted(n));
         succeed(

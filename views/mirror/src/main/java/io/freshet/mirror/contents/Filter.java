@@ -55,6 +55,12 @@ public final class Filter {
         return new Filter(types, columns, columns.keyOf(values), equalsNull ? Exprs.FALSE : parts.residual());
     }
 
+    /** The filter that keeps every row of these types. */
+    static Filter none(List<SqlType> types) {
+        KeyColumns columns = new KeyColumns(new int[0], types);
+        return new Filter(types, columns, columns.keyOf(List.of()), Exprs.TRUE);
+    }
+
     private static Datum valueOf(Expr constant) {
         return constant instanceof Expr.Literal literal
                 ? literal.value()

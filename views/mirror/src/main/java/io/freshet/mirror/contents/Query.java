@@ -5,6 +5,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
+import io.freshet.expr.SqlType;
 import io.freshet.mirror.runs.IndexKey;
 import io.freshet.mirror.runs.IndexReader;
 import io.freshet.mirror.runs.Run;
@@ -13,12 +14,14 @@ import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Stretch;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.Pieces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,23 @@ public record Query(
 
     public Query(Filter filter, Changes added, Changes removed) {
         this(filter, added, removed, null);
+    }
+
+    /** Adds up batches that are computed as they are asked for. It is never light, and what doesn't fit the heap goes to disk. */
+    public static CompletableFuture<List<RowBatch>> sum(Env env, List<SqlType> types, List<RowBatch> lazy) {
+        Query query = new Query(Filter.none(types), Changes.NONE, Changes.NONE);
+        CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
+        env.offloadBulk(
+                () -> inTurn((int) Math.min(WORKING_KIB, (3 * MAX_COLLECTED_BYTES) >> 10), () -> {
+                    Terms terms = new Terms(query, List.of(), new Space(env, MAX_COLLECTED_BYTES));
+                    terms.take(Pieces.of(lazy), 1);
+                    return CompletableFuture.completedFuture(
+                            terms.areFew()
+                                    ? terms.addedUp()
+                                    : query.answer(Portions.ofScan(terms.runs(), query.filter)));
+                }),
+                done -> pass(done, result));
+        return result;
     }
 
     /** Gives each row once, perhaps as {@link LazyRows}. It completes on the loop, and fails with an error row that remains, or the filter's. */
@@ -87,9 +107,14 @@ public record Query(
                 WORKING_KIB,
                 (Math.min(all, MAX_COLLECTED_BYTES + heapBytesOfRuns()) + 2 * Math.min(loose, MAX_COLLECTED_BYTES))
                         >> 10);
+        return inTurn(needed, () -> Effort.until(() -> checkWanted(isWanted), () -> attempt(env)));
+    }
+
+    private static CompletableFuture<List<RowBatch>> inTurn(
+            int needed, Supplier<CompletableFuture<List<RowBatch>>> work) {
         WORKING_MEMORY.acquireUninterruptibly(needed);
         try {
-            return Effort.until(() -> checkWanted(isWanted), () -> attempt(env));
+            return work.get();
         } catch (SqlException e) {
             return CompletableFuture.failedFuture(e);
         } finally {

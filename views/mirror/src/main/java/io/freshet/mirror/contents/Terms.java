@@ -64,7 +64,7 @@ final class Terms {
         return runs;
     }
 
-    private void take(Pieces<RowBatch> pieces, int sign) {
+    void take(Pieces<RowBatch> pieces, int sign) {
         for (RowBatch batch = pieces.next(); batch != null; batch = pieces.next()) {
             for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
                 if (ErrorRows.isError(row)) {

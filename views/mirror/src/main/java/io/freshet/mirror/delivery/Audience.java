@@ -58,7 +58,7 @@ final class Audience implements Watcher {
     void join(Subscriber subscriber, Start start, Supplier<Query> query, Moment moment) {
         topics.computeIfAbsent(start.filter, this::openTopic).subscribers().add(subscriber);
         SharedAnswer known = firstUpdates.get(start);
-        if (known == null || !known.alsoTo(subscriber)) {
+        if (known == null || !known.isNamedAs(moment) || !known.alsoTo(subscriber)) {
             firstUpdates.put(start, SharedAnswer.send(env, query.get(), moment, List.of(subscriber)));
         }
     }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 
 /** An update that is computed once for several subscribers, and broken off if they all leave. */
 final class SharedAnswer {
@@ -28,6 +29,10 @@ final class SharedAnswer {
         SharedAnswer answer = new SharedAnswer(env, query, moment, first);
         first.forEach(subscriber -> subscriber.sendWhenComputed(answer.entry, moment));
         return answer;
+    }
+
+    boolean isNamedAs(Moment other) {
+        return Objects.equals(moment.namesVersion(), other.namesVersion());
     }
 
     /** Sends it to one more, unless it has been broken off. */

@@ -312,7 +312,8 @@ public final class Subscriber implements Subscription, Request {
                     ? "it was published under two definitions of the view"
                     : "it belongs to an earlier definition, which had other columns or is no longer kept";
         }
-        if (followed.isAmbiguous(after)) {
+        // An earlier release showed it, and this build may compute the same plan otherwise.
+        if (followed.isAmbiguous(after) || (!definition.isOfThisDialect() && followed.wasRefilledAt(after))) {
             return AMBIGUOUS;
         }
         if (!after.sources().equals(moment.frontier().sources())) {
@@ -336,7 +337,7 @@ public final class Subscriber implements Subscription, Request {
         due = intervalNanos == 0;
         joined.setDue(this, due);
         checkAfter(due ? REPEAT_NANOS : intervalNanos);
-        joined.join(this, new Audience.Start(filter(), had, frontier()), first, moment);
+        joined.join(this, new Audience.Start(filter(), had, frontier()), first, followed.shownNow(moment));
     }
 
     /** Runs when the last line may have grown old. Sending a line doesn't touch the timer, so that it stays cheap. */

@@ -46,6 +46,7 @@ public final class FollowedView {
 
     private @Nullable Watcher watcher;
     private Tombstones tombstones = Tombstones.NONE;
+    private @Nullable Frontier refilled;
     private boolean closed;
     private volatile @Nullable Moment moment;
     private boolean live;
@@ -91,9 +92,23 @@ public final class FollowedView {
         return feed.catalog();
     }
 
+    /** One of its moments, as it is shown now: only under names that are as new as the shard knows to exist. */
+    public Moment shownNow(Moment own) {
+        return own.namedFrom(feed.namesVersion());
+    }
+
     /** Whether an earlier view of the same name may have published this frontier. */
     public boolean isAmbiguous(Frontier frontier) {
         return tombstones.cover(frontier);
+    }
+
+    /** Whether the rows at this frontier were computed again, after it may have been shown. */
+    public boolean wasRefilledAt(Frontier frontier) {
+        return frontier.equals(refilled);
+    }
+
+    void noteRefilled(@Nullable Frontier frontier) {
+        refilled = frontier;
     }
 
     /** The view's one watcher, made on first use. */

@@ -56,6 +56,7 @@ public final class ShardFeed {
     private Set<FollowedView> toConfirm = new LinkedHashSet<>();
     private long asked;
     private long confirmed;
+    private long namesVersion;
     private int lastHandle;
     private boolean waitingForDisk;
 
@@ -192,7 +193,13 @@ public final class ShardFeed {
         }
     }
 
-    private void onConfirmed() {
+    /** The last version of the catalog in which a name came to stand for other rows, as the shard knew at its last confirmation. */
+    long namesVersion() {
+        return namesVersion;
+    }
+
+    private void onConfirmed(@Nullable Long names) {
+        namesVersion = Math.max(namesVersion, names == null ? 0 : names);
         confirmed = asked;
         Set<FollowedView> ready = confirming;
         confirming = Set.of();
@@ -220,7 +227,10 @@ public final class ShardFeed {
             case Feed.Advance advance -> view.onAdvance(advance.moment());
             case Feed.Part part -> view.onPart(part.index(), part.rows());
             case Feed.Sum sum -> view.onSum(sum.moment());
-            case Feed.Live live -> resume(view, live.token());
+            case Feed.Live live -> {
+                view.noteRefilled(live.refilled());
+                resume(view, live.token());
+            }
             case Feed.Closed _ -> view.onClosed();
             case Feed.Dropped _ -> forget(view.ref().id());
             case Feed.EarlierPiece piece -> view.onEarlierPiece(piece.rows());
@@ -290,7 +300,7 @@ public final class ShardFeed {
         public void onMessage(Feed.Event event) {
             switch (event) {
                 case Feed.Step step -> onStep(step);
-                case Feed.Confirmed _ -> onConfirmed();
+                case Feed.Confirmed confirmation -> onConfirmed(confirmation.namesVersion());
                 case Feed.Paused(int[] handles) -> {
                     for (int handle : handles) {
                         pause(byHandle.get(handle));

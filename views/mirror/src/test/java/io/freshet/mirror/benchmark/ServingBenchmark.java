@@ -97,7 +97,8 @@ public final class ServingBenchmark {
                         1,
                         views.stream().map(view -> ViewRef.of(view.definition)).toList(),
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        0));
         for (int number = 0; number < RUNS; number++) {
             int run = number;
             List<SyntheticView> own = IntStream.range(0, VIEWS)

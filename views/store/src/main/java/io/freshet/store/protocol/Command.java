@@ -4,6 +4,7 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ public sealed interface Command {
      *
      * @param closed the views that have been, or are about to be, replaced. They still take steps.
      * @param frozen those that are still shown, and take no more steps; null up to format 4
+     * @param namesVersion as {@link Moment#namesVersion}, for that catalog
      */
     @Tag(1)
     record Declare(
@@ -25,7 +27,14 @@ public sealed interface Command {
             List<ViewRef> views,
             List<Long> closed,
             Moves moves,
-            @Nullable List<Long> frozen) implements Command {
+            @Nullable List<Long> frozen,
+            @Since(6) @Nullable Long namesVersion)
+            implements Command {
+        public Declare(
+                long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves, @Nullable List<Long> frozen) {
+            this(catalogVersion, views, closed, moves, frozen, null);
+        }
+
         public Declare(long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves) {
             this(catalogVersion, views, closed, moves, null);
         }

@@ -3,6 +3,7 @@ package io.freshet.store.protocol;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Protocol;
@@ -63,8 +64,13 @@ public final class Feed {
     @Tag(2)
     public record Paused(int[] handles) implements Event {}
 
+    /**
+     * The leader still leads.
+     *
+     * @param namesVersion as {@link Moment#namesVersion}, for the shard's catalog. A view that is behind has no moment which says so.
+     */
     @Tag(3)
-    public record Confirmed() implements Event {}
+    public record Confirmed(@Since(6) @Nullable Long namesVersion) implements Event {}
 
     @Tag(4)
     public record Bulk(List<Item> items) implements Event {}
@@ -101,9 +107,16 @@ public final class Feed {
     @Tag(11)
     public record Sum(int handle, Moment moment) implements Item {}
 
-    /** The view is current, and moves with the steps of this token, or with none if it is null. */
+    /**
+     * The view is current, and moves with the steps of this token, or with none if it is null.
+     *
+     * @param refilled a frontier that may have been shown from other rows than this shard has had, if there is one
+     */
     @Tag(4)
-    public record Live(int handle, @Nullable FencingToken token) implements Item {}
+    public record Live(
+            int handle,
+            @Nullable FencingToken token,
+            @Since(6) @Nullable Frontier refilled) implements Item {}
 
     @Tag(5)
     public record Dropped(int handle) implements Item {}

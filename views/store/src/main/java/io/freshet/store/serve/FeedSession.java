@@ -1,5 +1,6 @@
 package io.freshet.store.serve;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
@@ -92,7 +93,11 @@ final class FeedSession implements Link.Listener<Feed.Request> {
                     busy.add(follower);
                 }
             }
-            case Feed.Confirm _ -> leadership.confirm(link, () -> link.send(new Feed.Confirmed()));
+            case Feed.Confirm _ ->
+                leadership.confirm(
+                        link,
+                        () -> link.send(new Feed.Confirmed(
+                                leadership.shard().directory().namesVersion())));
             case Feed.Consumed _ -> {
                 credit++;
                 replays.consumed();
@@ -283,7 +288,10 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         Lease lease = view.lease();
         FencingToken token = lease != null && view.isRiding() ? lease.token() : null;
         live.add(follower, token);
-        return new Feed.Live(follower.handle(), token);
+        return new Feed.Live(
+                follower.handle(),
+                token,
+                ClusterVersion.spoken() >= 6 ? leadership.shard().directory().reachedElsewhere(view) : null);
     }
 
     private void forget(@Nullable Follower follower) {

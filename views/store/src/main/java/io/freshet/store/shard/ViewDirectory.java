@@ -3,6 +3,7 @@ package io.freshet.store.shard;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
+import io.freshet.core.codec.Since;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.ShardHandover;
@@ -40,6 +41,7 @@ public final class ViewDirectory {
     private final List<ShardHandover.Departure> departed;
     private long catalogVersion;
     private long mapVersion;
+    private @Nullable Long namesVersion;
 
     /** All of a directory but its views. */
     record Saved(
@@ -52,7 +54,8 @@ public final class ViewDirectory {
             List<ShardHandover.Departure> departed,
             long[] closed,
             SortedMap<String, Tombstones> deferred,
-            @Nullable List<Long> frozen) {
+            @Nullable List<Long> frozen,
+            @Since(6) @Nullable Long namesVersion) {
         static final Saved NONE = new Saved(
                 -1,
                 new long[0],
@@ -63,11 +66,13 @@ public final class ViewDirectory {
                 List.of(),
                 new long[0],
                 new TreeMap<>(),
+                null,
                 null);
     }
 
     ViewDirectory(Saved saved) {
         catalogVersion = saved.catalogVersion;
+        namesVersion = saved.namesVersion;
         dropped = new LongLinkedOpenHashSet(saved.dropped);
         tombstones = new TreeMap<>(saved.tombstones);
         mapVersion = saved.mapVersion;
@@ -98,9 +103,14 @@ public final class ViewDirectory {
 
     /** Whether the rows that the view has at this frontier are the only ones that its name can have shown there. */
     public boolean hasOnlyRowsAt(StoredView view, Frontier frontier) {
-        ShardHandover.Departure past = inherited.get(view.id());
-        Frontier elsewhere = past == null ? null : past.last();
+        Frontier elsewhere = reachedElsewhere(view);
         return !tombstones(view.ref().name()).cover(frontier) && (elsewhere == null || !elsewhere.covers(frontier));
+    }
+
+    /** How far the view may have come in another shard, or in steps that this one has lost. */
+    public @Nullable Frontier reachedElsewhere(StoredView view) {
+        ShardHandover.Departure past = inherited.get(view.id());
+        return past == null ? null : past.last();
     }
 
     /** The view's rows were changed while it stood at this frontier, so that up to there it counts as an earlier view. */
@@ -123,6 +133,10 @@ public final class ViewDirectory {
 
     public long catalogVersion() {
         return catalogVersion;
+    }
+
+    public @Nullable Long namesVersion() {
+        return namesVersion;
     }
 
     public long mapVersion() {
@@ -158,6 +172,7 @@ public final class ViewDirectory {
     /** Makes these the views, and returns those that are gone because they were dropped or have moved. */
     List<StoredView> declare(Command.Declare declare) {
         catalogVersion = declare.catalogVersion();
+        namesVersion = declare.namesVersion();
         if (declare.moves().mapVersion() > mapVersion) {
             mapVersion = declare.moves().mapVersion();
             departed.clear();
@@ -234,7 +249,8 @@ public final class ViewDirectory {
                 List.copyOf(departed),
                 closed.toLongArray(),
                 new TreeMap<>(deferred),
-                List.copyOf(frozen));
+                List.copyOf(frozen),
+                namesVersion);
     }
 
     /** Returns the furthest that the view was shown, here or in an earlier home. */
