@@ -39,10 +39,10 @@ public final class ExprText {
             when isExact
                     && literal.type().kind() != TypeKind.INT4
                     && !literal(literal).contains("::") ->
-                literal(literal) + "::" + literal.type().withoutModifier();
+                literal(literal) + "::" + literal.type().withoutModifier().toSql();
             // Only an explicit cast may cut a value short.
             case Expr.Cast(Expr operand, SqlType type, boolean cuts)
-            when isExact -> "CAST(" + text(operand) + " AS " + (cuts ? type : type.withoutModifier()) + ")";
+            when isExact -> "CAST(" + text(operand) + " AS " + (cuts ? type : type.withoutModifier()).toSql() + ")";
             case Expr.Call call
             when isExact && Character.isJavaIdentifierStart(call.name().charAt(0)) && !UNSEEN.contains(call.name()) ->
                 Identifiers.quote(call.name()) + list(call, ", ");
@@ -92,6 +92,7 @@ public final class ExprText {
         String text = ValueType.of(literal.type()).format(literal.value());
         return literal.type().kind().category() == 'N' && text.matches("[\\d.]+")
                 ? text
-                : "'" + text.replace("'", "''") + "'::" + literal.type().withoutModifier();
+                : Identifiers.literal(text) + "::"
+                        + literal.type().withoutModifier().toSql();
     }
 }

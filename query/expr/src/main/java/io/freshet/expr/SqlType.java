@@ -241,6 +241,13 @@ public record SqlType(
         return withScalar(new SqlType(scalar().kind, NO_MODIFIER, null, scalar().collated, scalar().detail));
     }
 
+    /** Its name for a statement, in which a bare {@code character} would have a length of 1. */
+    public String toSql() {
+        return scalar().kind == TypeKind.BPCHAR && !scalar().hasModifier()
+                ? toString().replace("character", "bpchar")
+                : toString();
+    }
+
     /** Only what naming the type says: no modifier, collation or time zone. A currency and an enum's labels are part of it. */
     public SqlType bare() {
         SqlType plain = withoutModifier().with(null).inZone(null);

@@ -16,14 +16,7 @@ public final class CreationOrder {
     /** Their ids, each after those that it uses. A chain may be too deep for recursion. */
     public static List<Long> of(Catalog catalog) {
         Map<Long, List<Long>> unvisited = new LinkedHashMap<>();
-        catalog.views()
-                .forEach(view -> unvisited.put(
-                        view.relation(),
-                        Stream.concat(
-                                        view.words().inlined(),
-                                        view.plan().find(Plan.ViewScan.class).stream()
-                                                .map(Plan.ViewScan::relation))
-                                .toList()));
+        catalog.views().forEach(view -> unvisited.put(view.relation(), inputsOf(view, catalog)));
         catalog.inlined()
                 .forEach(each -> unvisited.put(each.id(), each.query().inputs().toList()));
         List<Long> order = new ArrayList<>();
@@ -44,6 +37,27 @@ public final class CreationOrder {
             }
         }
         return order;
+    }
+
+    /** Its text may name views that its plan doesn't read, as in a WITH query that nothing uses. Those may have come to read it. */
+    private static List<Long> inputsOf(ViewDef view, Catalog catalog) {
+        List<Long> inputs = Stream.concat(
+                        view.words().inlined(),
+                        view.plan().find(Plan.ViewScan.class).stream().map(Plan.ViewScan::relation))
+                .toList();
+        List<Reference> meanings = view.meanings();
+        Stream<Long> unread = view.words().mentions().stream()
+                .filter(mention -> mention.use() != Wording.Use.CALL)
+                .flatMap(mention -> meanings.stream()
+                        .filter(input -> input.isCalled(mention.meant()))
+                        .findFirst()
+                        .map(Reference::relation)
+                        .or(() -> catalog.relationNamed(mention.meant()))
+                        .stream())
+                .filter(id -> !inputs.contains(id)
+                        && catalog.tableOfRelation(id).isEmpty()
+                        && !Dependents.of(view.relation(), catalog).contains(id));
+        return Stream.concat(inputs.stream(), unread).toList();
     }
 
     /** The changes that make them and their schemas in a new history, once that has the tables. */

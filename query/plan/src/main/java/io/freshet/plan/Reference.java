@@ -91,7 +91,8 @@ public record Reference(
         boolean same = catalog.relationOf(table) == relation;
         List<Long> ids = table.visiblePlaces().stream().map(table::columnId).toList();
         int field = same ? ids.indexOf(column.id()) : -1;
-        if (field >= 0) {
+        // Only PostgreSQL can drop a column that a query needs, and put another in its place.
+        if (field >= 0 || (same && catalog.followed(schema).isEmpty())) {
             return field;
         }
         int namesake = ColumnDef.indexOf(table.visibleColumns(), column.name());

@@ -1,7 +1,9 @@
 package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.expr.Collation;
@@ -24,6 +26,7 @@ import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.print.Export;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view means what it meant while its database's enums and conventions change. */
@@ -154,6 +158,40 @@ class FollowedMeaningsTest {
         dropState();
 
         assertThat(catalog.view("v").orElseThrow().failure()).contains("column state of shop.orders has been dropped");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        SELECT k FROM shop.orders WHERE state IN ('new', 'paid') | SELECT k FROM shop.orders AS orders (k, state) WHERE state IN ('paid', 'settled')
+        SELECT '{paid}'::state[] FROM shop.orders o              | SELECT '{settled}'::shop.stage[] AS state FROM shop.orders AS o (k, state)
+        SELECT to_json(o), state FROM shop.orders o              | SELECT to_json(o), state FROM shop.orders AS o (k, state)
+        """)
+    void anExportWritesTodaysLabelsTypesAndColumns(String query, String exported) {
+        create("v", query);
+        TableDef old = catalog.table(10).orElseThrow();
+        SqlType stage = SqlType.of(TypeKind.ENUM)
+                .withDetail(new TypeDetail.Enumeration("public", "stage", List.of("paid", "settled"), List.of(1L, 2L)));
+
+        follow(List.of(new TableDef(
+                        10,
+                        "shop",
+                        "orders",
+                        List.of(old.columns().getFirst(), ColumnDef.of("phase", stage)),
+                        List.of(0))
+                .with(Check.notNull(old.upstream(), "the table's upstream"))));
+
+        assertThat(Export.of(catalog, SystemObjects.NONE).whole())
+                .contains("CREATE MATERIALIZED VIEW public.v AS\n" + exported + ";");
+    }
+
+    @Test
+    void anExportNamesTheViewThatItLacks() {
+        create("v", "SELECT state FROM shop.orders");
+        dropState();
+
+        assertThat(Export.of(catalog, SystemObjects.NONE).statements()).noneMatch(each -> each.contains("VIEW"));
+        assertThatThrownBy(Export.of(catalog, SystemObjects.NONE)::whole)
+                .hasMessageContaining("lacks materialized view v");
     }
 
     private void dropState() {

@@ -15,6 +15,7 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.print.Export;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,13 +52,15 @@ class StoredQueriesTest {
                 GRANT SELECT, INSERT ON s.t TO PUBLIC; ALTER MATERIALIZED VIEW top OWNER TO crew; COMMENT ON COLUMN top.who IS 'it''s';
                 COMMENT ON FUNCTION "Te.am".g IS 'doubles'; ALTER ROLE crew SET search_path = "Te.am", public;
                 ALTER DATABASE freshet SET app.x = 'y'; ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO crew""");
-        String exported = String.join("\n", Export.of(original));
+        String exported =
+                String.join("\n", Export.of(original, SystemObjects.NONE).whole());
         Catalog copy = run(exported);
 
         assertThat(exported)
                 .doesNotContain("secret", "SCRAM")
                 .contains("OWNER TO crew", "'doubles'", "app.x", "DEFAULT PRIVILEGES", "GRANT crew");
-        assertThat(Export.of(copy)).isEqualTo(Export.of(original));
+        assertThat(Export.of(copy, SystemObjects.NONE).whole())
+                .isEqualTo(Export.of(original, SystemObjects.NONE).whole());
         assertThat(copy.table("s", "t").orElseThrow().columns())
                 .isEqualTo(original.table("s", "t").orElseThrow().columns());
         for (ViewDef view : original.views()) {
@@ -73,13 +76,30 @@ class StoredQueriesTest {
     }
 
     @Test
+    void anExportWritesTheTimesThatDefinitionsHaveFixed() {
+        Catalog catalog = run("""
+                SET TimeZone = 'Asia/Tokyo'; CREATE VIEW p AS SELECT date 'tomorrow', 'today'::text AS word;
+                CREATE MATERIALIZED VIEW m AS SELECT 'now'::timestamptz;
+                CREATE FUNCTION fixed(day date DEFAULT 'today') RETURNS int RETURN day - 'yesterday'::date;
+                CREATE FUNCTION moving() RETURNS date LANGUAGE sql AS $$SELECT 'today'::date$$""");
+
+        assertThat(String.join("\n", Export.of(catalog, SystemObjects.NONE).whole()))
+                .contains(
+                        "SELECT date '2020-01-03', 'today'::text AS word",
+                        "SELECT '2020-01-01 20:00:00+00'::timestamptz",
+                        "DEFAULT '2020-01-02'",
+                        "day - '2020-01-01'::date",
+                        "SELECT ''today''::date");
+    }
+
+    @Test
     void aSourceIsExportedWithoutItsPasswords() {
         PostgresSourceDef.Server server = new PostgresSourceDef.Server(
                 "db", 5432, "my shop", "me", "sealed", Map.of("sslmode", "require", "sslpassword", "sealed"));
         Catalog catalog = Catalog.empty(List.of())
                 .apply(new CatalogChange.CreateSource(new PostgresSourceDef(7, "shop", List.of(server), "p", 0, 0)));
 
-        assertThat(Export.of(catalog))
+        assertThat(Export.of(catalog, SystemObjects.NONE).whole())
                 .contains(
                         "CREATE SOURCE shop FROM POSTGRES (primary 'postgres://me@db:5432/my%20shop?sslmode=require', publication 'p');");
     }
@@ -121,8 +141,9 @@ class StoredQueriesTest {
             if (parsed.statement() instanceof Command.SetSetting set) {
                 zone = "UTC".equals(set.value()) ? null : set.value();
             } else {
-                Environment environment =
-                        new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet).inZone(zone);
+                Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet)
+                        .inZone(zone)
+                        .at(Instant.parse("2020-01-01T20:00:00Z").toEpochMilli() * 1000);
                 catalog = catalog.apply(
                         ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).guarded());
             }

@@ -75,6 +75,11 @@ public final class Identifiers {
                 : '"' + name.replace("\"", "\"\"") + '"';
     }
 
+    /** The text as a string of SQL. */
+    public static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
     /** The parts of a qualified name. Those without quotes are put in lower case. */
     public static List<String> parse(String qualified) {
         List<String> parts = new ArrayList<>();

@@ -13,6 +13,7 @@ import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Times;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ final class Coercion {
 
     Runnable onClock = () -> {};
     Runnable onRelativeTime = () -> {};
+    BiConsumer<Expr, Expr> onLiteral = (_, _) -> {};
 
     Coercion(List<SqlType> declared, Conventions conventions) {
         this.conventions = conventions;
@@ -183,6 +185,7 @@ final class Coercion {
         }
         Expr relative = type.kind().category() == 'D' ? relativeTime(text.text(), type) : null;
         if (relative != null) {
+            onLiteral.accept(literal, relative);
             onRelativeTime.run();
             if (now instanceof Expr.Now) {
                 onClock.run();
@@ -191,7 +194,11 @@ final class Coercion {
         }
         // An interval's qualifier decides how it is read; any other modifier is applied by a cast.
         SqlType parsed = type.kind() == TypeKind.INTERVAL ? type : type.withoutModifier();
-        return new Expr.Literal(ofLiterals.parse(text.text(), parsed), parsed);
+        Expr read = new Expr.Literal(ofLiterals.parse(text.text(), parsed), parsed);
+        if (parsed.scalar().kind() == TypeKind.ENUM) {
+            onLiteral.accept(literal, read);
+        }
+        return read;
     }
 
     private @Nullable Expr relativeTime(String text, SqlType type) {

@@ -25,6 +25,7 @@ import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.ValueType;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -80,6 +81,11 @@ public final class Resolver {
     public void reportTimesTo(Runnable onClock, Runnable onRelativeTime) {
         coercion.onClock = onClock;
         coercion.onRelativeTime = onRelativeTime;
+    }
+
+    /** From here on this hears what each literal is read as whose value its text doesn't settle: a label, or a time such as 'today'. */
+    public void reportLiteralsTo(BiConsumer<Expr, Expr> listener) {
+        coercion.onLiteral = listener;
     }
 
     Expr now() {

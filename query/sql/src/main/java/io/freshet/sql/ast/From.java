@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause. */
 public sealed interface From {
+    @Nullable
+    Alias alias();
+
     record Relation(Name name, @Nullable Alias alias, Heirs heirs) implements From {}
 
     /** Which of the tables under a table are read with it. */

@@ -1,6 +1,7 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.ClusterVersion;
+import io.freshet.plan.CatalogObject;
 import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
@@ -42,6 +43,17 @@ final class BoundText {
 
     void mention(Name name, Wording.Use use, QualifiedName meant, @Nullable Long inlined) {
         mentions.put(name.start(), new Wording.Mention(name.start(), name.end(), use, meant, inlined));
+    }
+
+    /** What the relation that a name has just been bound to is called today. A WITH query is none. */
+    Optional<QualifiedName> presentNameOf(Name name, Context context) {
+        return Optional.ofNullable(mentions.get(name.start()))
+                .map(mention -> Optional.ofNullable(context.references)
+                        .flatMap(references -> references.idOf(mention.meant()))
+                        .or(() -> Optional.ofNullable(mention.inlined()))
+                        .flatMap(context.catalog()::object)
+                        .map(CatalogObject::qualifiedName)
+                        .orElse(mention.meant()));
     }
 
     /** Notes a relation, which the plan may turn out not to show. */

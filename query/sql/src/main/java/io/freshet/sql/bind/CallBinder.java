@@ -36,6 +36,7 @@ final class CallBinder {
 
     Expr bind(Call call) {
         Name function = call.function();
+        context.transcript.call(function, call.arguments());
         String name = function.name();
         String schema = Objects.requireNonNullElse(function.schema(), Relations.SYSTEM_SCHEMA);
         Optional<SystemObjects.SessionFunction> session = context.environment

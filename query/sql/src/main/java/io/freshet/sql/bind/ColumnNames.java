@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's choice of a name for a result column that has no alias. */
 final class ColumnNames {
-    private static final String NAMELESS = "?column?";
+    static final String NAMELESS = "?column?";
 
     private final Map<Query, String> subqueries = new HashMap<>();
 

@@ -68,6 +68,9 @@ final class CommonTable {
             }
         }
         tables.values().forEach(table -> table.bindAhead(table::rows));
+        tables.values().stream()
+                .filter(table -> table.failure != null)
+                .forEach(table -> context.transcript.dead(table.definition));
         return scope;
     }
 

@@ -91,6 +91,11 @@ final class Context {
 
     BoundText text = new BoundText(null);
 
+    Transcript transcript = Transcript.NONE;
+
+    /** See {@link StandIns}. */
+    final Set<Expr> standIns = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** What {@code $1} and so on stand for, in a function's body. */
     @Nullable
     List<Expr> arguments;
@@ -184,6 +189,11 @@ final class Context {
     /** Whether a query means what it does at that cluster version. */
     boolean bindsAs(int version) {
         return clusterVersion >= version;
+    }
+
+    /** Whether the text is bound only to be written out, or to be compared with one that has been. */
+    boolean restates() {
+        return !transcript.equals(Transcript.NONE);
     }
 
     Catalog catalog() {

@@ -10,6 +10,7 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.expr.locale.Collations;
 import io.freshet.expr.resolve.Conventions;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Upstream;
 import io.freshet.sql.ast.TypeName;
 import java.util.ArrayList;
@@ -137,6 +138,28 @@ final class Databases {
             named.add(labels);
         }
         return name.array() ? found.getFirst().array() : found.getFirst();
+    }
+
+    /** What to call a followed database's type, if the name that it was written by no longer means it alone. */
+    Optional<String> presentName(TypeName written, SqlType type) {
+        if (SqlType.isNamed(written.name()) || !(type.scalar().detail() instanceof TypeDetail.Named own)) {
+            return Optional.empty();
+        }
+        List<SqlType> namesakes = find(
+                catalog.sources(),
+                (source, other) -> other.detail() instanceof TypeDetail.Named each && isCalled(written, source, each));
+        return namesakes.equals(List.of(type.scalar()))
+                ? Optional.empty()
+                : Stream.concat(
+                                Stream.concat(read.stream(), catalog.sources().stream())
+                                        .filter(source -> typesOf(source).anyMatch(type.scalar()::equals))
+                                        .filter(source -> typesOf(source)
+                                                .noneMatch(other -> other.detail() instanceof TypeDetail.Named each
+                                                        && each.name().equals(own.name())
+                                                        && !each.equals(own))),
+                                Stream.of(own.schema()))
+                        .findFirst()
+                        .map(qualifier -> new QualifiedName(qualifier, own.name()).quoted());
     }
 
     /** Takes over the enums that an inlined query names. */

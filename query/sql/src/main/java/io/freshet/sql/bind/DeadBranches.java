@@ -57,8 +57,8 @@ final class DeadBranches {
     }
 
     /** An operand of AND or OR stands as a subquery of which nothing is known, and its error counts only if that is in the plan. */
-    Expr operand(Scope scope, Supplier<Expr> operand) {
-        return inCondition(scope, operand, error -> {
+    Expr operand(Scope scope, Expression written, Supplier<Expr> operand) {
+        return inCondition(scope, written, operand, error -> {
             Plan unknown =
                     new Plan.SystemScan("", Integer.toString(errors.size()), List.of(), List.of(SqlType.BOOLEAN));
             errors.add(error);
@@ -71,28 +71,29 @@ final class DeadBranches {
     /** A comparison with NULL is NULL, whatever its other side was. */
     Expr operator(Scope scope, Expression.Operator written, Supplier<Expr> operator) {
         return References.isLenient(context) && hasNullOperand(written, COMPARISONS)
-                ? inCondition(scope, operator, _ -> Exprs.nullOf(SqlType.BOOLEAN))
+                ? inCondition(scope, written, operator, _ -> Exprs.nullOf(SqlType.BOOLEAN))
                 : operator.get();
     }
 
     /** @param type its type, as far as the text tells it */
-    Expr subquery(SqlType type, Supplier<Expr> subquery) {
+    Expr subquery(Expression written, SqlType type, Supplier<Expr> subquery) {
         SqlType guess = guessed;
         return guess == null
                 ? subquery.get()
-                : orElse(subquery, error -> {
+                : orElse(written, subquery, error -> {
                     doubtful.add(error);
                     return Exprs.nullOf(type.kind() == TypeKind.UNKNOWN ? guess : type);
                 });
     }
 
-    private Expr inCondition(Scope scope, Supplier<Expr> part, Function<SqlException, Expr> standIn) {
+    private Expr inCondition(
+            Scope scope, Expression written, Supplier<Expr> part, Function<SqlException, Expr> standIn) {
         Clause clause = scope.level().clause();
         if (!References.isLenient(context)
                 || !(clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)) {
             return part.get();
         }
-        return orElse(part, error -> {
+        return orElse(written, part, error -> {
             // It may have had the only aggregate of a query around it, and so have made that one row.
             if (isInResults(scope)) {
                 doubtful.add(error);
@@ -101,7 +102,7 @@ final class DeadBranches {
         });
     }
 
-    private Expr orElse(Supplier<Expr> part, Function<SqlException, Expr> standIn) {
+    private Expr orElse(Expression written, Supplier<Expr> part, Function<SqlException, Expr> standIn) {
         int open = context.openTables.size();
         try {
             return part.get();
@@ -109,7 +110,9 @@ final class DeadBranches {
             if (context.openTables.size() > open) {
                 throw e;
             }
-            return standIn.apply(e);
+            Expr value = standIn.apply(e);
+            context.transcript.dead(written, value.type());
+            return value;
         }
     }
 

@@ -50,9 +50,17 @@ final class ExpressionBinder {
 
     private Expr translate(Expression expression) {
         return switch (expression) {
-            case Expression.ColumnName(List<String> qualifier, String name) -> column(qualifier, name);
+            case Expression.ColumnName column -> {
+                Expr value = column(column.qualifier(), column.name());
+                context.transcript.column(column, scope, value);
+                yield value;
+            }
             case Expression.Numeral(String digits) -> Resolver.number(digits);
-            case Expression.Text(String value) -> Exprs.unknown(value);
+            case Expression.Text text -> {
+                Expr value = Exprs.unknown(text.value());
+                context.transcript.string(text, value);
+                yield value;
+            }
             case Expression.Truth(boolean value) -> value ? Exprs.TRUE : Exprs.FALSE;
             case Expression.Null _ -> NULL;
             case Expression.Parameter(int number) -> parameter(number);
@@ -144,7 +152,7 @@ final class ExpressionBinder {
     }
 
     private List<Expr> conditions(List<Expression> terms, String construct) {
-        return Lists.map(terms, term -> context.deadBranches.operand(scope, () -> condition(term, construct)));
+        return Lists.map(terms, term -> context.deadBranches.operand(scope, term, () -> condition(term, construct)));
     }
 
     /** The condition of a filter or a join. Its own conjuncts need no guards, since the plain ones are applied first. */
@@ -173,7 +181,9 @@ final class ExpressionBinder {
     List<Field> fields(List<Query.Item> items) {
         List<Field> fields = new ArrayList<>();
         for (Query.Item item : items) {
-            if (item.value() instanceof Expression.Star(List<String> qualifier)) {
+            if (item.value() instanceof Expression.Star star) {
+                context.transcript.star(star, scope, true);
+                List<String> qualifier = star.qualifier();
                 fields.addAll(
                         qualifier.isEmpty()
                                 ? scope.names().fields()
@@ -183,6 +193,9 @@ final class ExpressionBinder {
             } else {
                 Expr value = bind(item.value());
                 fields.add(new Field(item.alias() != null ? item.alias() : context.names.of(item.value()), value));
+                if (item.alias() == null) {
+                    context.transcript.result(item, fields.getLast().name());
+                }
             }
             if (fields.size() > Parser.MAX_COLUMNS) {
                 throw Parser.tooManyColumns("a select list");
@@ -206,7 +219,11 @@ final class ExpressionBinder {
     }
 
     private Expr subquery(Expression written, SqlType type, Supplier<Expr> binding) {
-        return context.deadBranches.subquery(type, () -> scope.level().subquery(List.of(written), binding));
+        return context.deadBranches.subquery(written, type, () -> {
+            // A transcript must hear of each of the subqueries that are written alike.
+            Expr own = context.restates() ? binding.get() : null;
+            return scope.level().subquery(List.of(written), own == null ? binding : () -> own);
+        });
     }
 
     private SubqueryBinder subqueries() {
@@ -219,7 +236,9 @@ final class ExpressionBinder {
     private SqlType type(TypeName name) {
         SqlType ofCatalogs = name.ofCatalogs().orElse(null);
         if (ofCatalogs == null) {
-            return context.databases.type(name);
+            SqlType type = context.databases.type(name);
+            context.transcript.type(name, type);
+            return type;
         }
         context.requireSession(name.bareName());
         return ofCatalogs;

@@ -48,7 +48,7 @@ final class FromBinder {
 
     /** Binds an item. If it is LATERAL, it sees the names of the items {@code before} it. */
     private Input bind(From item, Namespace before) {
-        return switch (item) {
+        Input input = switch (item) {
             case From.Relation relation ->
                 own(
                         relation(
@@ -62,6 +62,8 @@ final class FromBinder {
                 own(new TableFunctions(context, scope.seeing(before)).bind(function), function.alias());
             case From.Joined join -> join(join, before);
         };
+        context.transcript.item(item, input.names());
+        return input;
     }
 
     private Input own(Input input, From.@Nullable Alias alias) {
@@ -102,7 +104,12 @@ final class FromBinder {
         Matching matching = switch (join.condition()) {
             case From.On(Expression predicate) -> on(predicate, join.keeps(), both);
             case From.Using(List<String> columns) -> using(columns, join.keeps(), left.names(), right.names());
-            case From.Natural _ -> using(commonNames(left, right), join.keeps(), left.names(), right.names());
+            case From.Natural _ ->
+                using(
+                        commonNames(left.names().fields(), right.names().fields()),
+                        join.keeps(),
+                        left.names(),
+                        right.names());
         };
         Rel rel = join(join.keeps(), left.rel(), right.rel(), matching.condition);
         context.rows.noteJoin(join.keeps(), left.rel(), right.rel());
@@ -139,9 +146,9 @@ final class FromBinder {
         return new Matching(condition, both.fields());
     }
 
-    private static List<String> commonNames(Input left, Input right) {
-        List<String> rightNames = Field.names(right.names().fields());
-        return Field.names(left.names().fields()).stream()
+    static List<String> commonNames(List<Field> left, List<Field> right) {
+        List<String> rightNames = Field.names(right);
+        return Field.names(left).stream()
                 .filter(rightNames::contains)
                 .distinct()
                 .toList();

@@ -222,6 +222,7 @@ final class FunctionCalls {
                         .map(Wording.Mention::meant)
                         .orElse(best.getFirst().name()),
                 best.getFirst().id());
+        context.transcript.chose(name, best.getFirst(), given);
         return best.getFirst();
     }
 

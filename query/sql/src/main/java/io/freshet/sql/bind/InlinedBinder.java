@@ -119,9 +119,7 @@ final class InlinedBinder {
             throw new SqlException(
                     SqlState.INVALID_FUNCTION_DEFINITION, "cannot remove parameter defaults from existing function");
         }
-        List<Expr> arguments = IntStream.range(0, parameters.size())
-                .<Expr>mapToObj(i -> new Expr.Param(i, parameters.get(i).type()))
-                .toList();
+        List<Expr> arguments = placeholdersFor(parameters);
         Selection body = context.inlining.within(
                 id,
                 name,
@@ -147,9 +145,18 @@ final class InlinedBinder {
                 List.of());
     }
 
-    /** A function's types have no modifiers. */
+    static List<Expr> placeholdersFor(List<ColumnDef> parameters) {
+        return IntStream.range(0, parameters.size())
+                .<Expr>mapToObj(i -> new Expr.Param(i, parameters.get(i).type()))
+                .toList();
+    }
+
     private ColumnDef declared(Statement.Column column) {
-        Context constants = new Context(context);
+        return declared(column, new Context(context));
+    }
+
+    /** A function's types have no modifiers. */
+    static ColumnDef declared(Statement.Column column, Context constants) {
         constants.storeIn("a default");
         SqlType type = constants.databases.type(column.type()).withoutModifier();
         if (!SqlType.isNamed(column.type().name()) || type.kind() == TypeKind.UNKNOWN) {

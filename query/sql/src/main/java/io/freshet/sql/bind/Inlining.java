@@ -75,6 +75,7 @@ final class Inlining {
     }
 
     FunctionHeader headerOf(InlinedDef.Function function) {
-        return headers.computeIfAbsent(function.header(), Parser::parseHeader);
+        return headers.computeIfAbsent(
+                function.header(), text -> Parser.parseHeader(text).header());
     }
 }

@@ -1,6 +1,8 @@
 package io.freshet.sql.bind;
 
+import io.freshet.plan.SortKey;
 import io.freshet.sql.ast.From;
+import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.List;
@@ -16,6 +18,11 @@ record Input(Rel rel, Namespace names, List<Sort> order) {
 
     Input(Rel rel, Namespace names) {
         this(rel, names, List.of());
+    }
+
+    /** Its order, by the places of its columns. */
+    List<SortKey> sortKeys() {
+        return Lists.map(order, sort -> sort.at(rel.columns().indexOf(sort.value())));
     }
 
     Input as(From.@Nullable Alias alias) {

@@ -11,6 +11,7 @@ import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Rel;
 import java.util.ArrayList;
@@ -46,7 +47,10 @@ final class JsonRecords {
                 Resolver.raise(SqlState.INVALID_PARAMETER_VALUE, call.name() + " needs objects", SqlType.BOOLEAN);
         List<Expr> values = new ArrayList<>();
         for (String column : alias.columns()) {
-            values.add(field(object, column, context.databases.type(call.types().get(values.size())), resolver));
+            TypeName written = call.types().get(values.size());
+            SqlType type = context.databases.type(written);
+            context.transcript.type(written, type);
+            values.add(field(object, column, type, resolver));
         }
         Rel rows = objects.rel().filter(Conditions.choose(notObject, failure, Exprs.TRUE, SqlType.BOOLEAN));
         return Selection.ordered(rows, Field.zip(alias.columns(), values), objects.order())

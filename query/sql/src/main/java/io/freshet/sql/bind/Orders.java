@@ -52,7 +52,7 @@ final class Orders {
 
     /** The input's order, with its ties broken by primary keys, or by all columns where there is none. */
     static List<Sort> rowByRow(Input input, Context context) {
-        if (context.references != null && context.references.isTrial()) {
+        if (context.restates() || (context.references != null && context.references.isTrial())) {
             return input.order();
         }
         List<Namespace.Range> keyed = input.names().ranges().stream()

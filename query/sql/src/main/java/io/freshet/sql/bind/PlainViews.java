@@ -146,9 +146,7 @@ final class PlainViews {
                     return new Inlined(
                             plan,
                             Lists.map(fields, Field::toColumn),
-                            Lists.map(
-                                    rows.order(),
-                                    sort -> sort.at(rows.rel().columns().indexOf(sort.value()))),
+                            rows.sortKeys(),
                             inner.sessionCalls(),
                             needs,
                             databases,

@@ -94,6 +94,14 @@ final class References {
                 .map(column -> gone(SqlState.UNDEFINED_COLUMN, column.getValue()));
     }
 
+    /** The id of the relation that a name has been found to mean. */
+    Optional<Long> idOf(QualifiedName name) {
+        return references.stream()
+                .filter(each -> each.isCalled(name))
+                .findFirst()
+                .map(Reference::relation);
+    }
+
     Optional<Input> scan(QualifiedName name, boolean only) {
         return IntStream.range(0, references.size())
                 .filter(i -> references.get(i).isCalled(name))
@@ -170,7 +178,9 @@ final class References {
         }
         context.rows.noteRelation(known, range.fields());
         return new Input(
-                rows.rel(), Namespace.of(new Namespace.Range(called.schema(), called.name(), known, range.keys())));
+                rows.rel(),
+                Namespace.of(new Namespace.Range(called.schema(), called.name(), known, range.keys())),
+                context.bindsAs(6) ? now.order() : List.of());
     }
 
     /** A column that was needed may have been so only as a part of its table's whole row, which then does without it. */
@@ -187,6 +197,9 @@ final class References {
      * is then never NULL either. It fails whatever takes its value.
      */
     private Expr standIn(Reference written, Reference.Column column, String name, Extension rows) {
+        if (context.restates()) {
+            return StandIns.of(column.type(), written.isOfView(), context);
+        }
         if (column.needed()) {
             // Nothing is known of this one, so any use of it stays in the plan.
             Expr failing = Resolver.raise(SqlState.UNDEFINED_COLUMN, name + " has been dropped", SqlType.BOOLEAN);

@@ -50,10 +50,12 @@ final class RowValues {
         if (argument instanceof Expression.Row(List<Expression> fields) && !fields.isEmpty()) {
             List<Expr> values = new ArrayList<>();
             for (Expression field : fields) {
-                values.addAll(
-                        field instanceof Expression.Star(List<String> qualifier) && !qualifier.isEmpty()
-                                ? Field.values(scope.range(qualifier).fields())
-                                : List.of(context.resolver.settle(bind(field, form))));
+                if (field instanceof Expression.Star star && !star.qualifier().isEmpty()) {
+                    context.transcript.star(star, scope, false);
+                    values.addAll(Field.values(scope.range(star.qualifier()).fields()));
+                } else {
+                    values.add(context.resolver.settle(bind(field, form)));
+                }
             }
             return form.apply(Field.zip(
                     IntStream.rangeClosed(1, values.size())
@@ -76,6 +78,7 @@ final class RowValues {
         if (range == null || range.fields().isEmpty()) {
             return expressions.bind(argument);
         }
+        context.transcript.row(argument, range);
         return context.rows
                 .scalar(range)
                 .orElseGet(() -> context.rows.unlessPadded(

@@ -17,9 +17,13 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +169,9 @@ final class SelectBinder {
             boolean aggregated = select.having() != null || !level.aggregates.isEmpty() || !level.groupings.isEmpty();
             return aggregated ? new Grouping(context, scope, List.of(List.of()), false, outputs) : null;
         }
+        if (context.restates()) {
+            level.within(Clause.GROUP_BY, () -> new ExpressionBinder(context, scope).bindAll(repeatedKeys(groupBy)));
+        }
         Map<Expression, Expr> keys = new HashMap<>();
         List<List<Expr>> sets = level.within(
                 Clause.GROUP_BY,
@@ -186,6 +193,18 @@ final class SelectBinder {
             level.addInputs(rel.keep(List.copyOf(calls.values())));
         }
         return new Grouping(context, scope, sets, groupBy.distinct(), outputs);
+    }
+
+    /** Those that are written like an earlier one, and so would not be bound. A bare name or number may mean a result. */
+    private static List<Expression> repeatedKeys(Query.GroupBy groupBy) {
+        Set<Expression> seen = new HashSet<>();
+        return groupBy.sets().stream()
+                .flatMap(List::stream)
+                .filter(Collections.<Expression>newSetFromMap(new IdentityHashMap<>())::add)
+                .filter(key -> !seen.add(key))
+                .filter(key -> !(key instanceof Expression.ColumnName column
+                        && column.qualifier().isEmpty()))
+                .toList();
     }
 
     private Selection distinct(List<Field> fields, List<Sort> order) {

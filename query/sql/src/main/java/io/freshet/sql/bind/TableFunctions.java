@@ -43,6 +43,7 @@ final class TableFunctions {
     }
 
     Input bind(From.TableFunction call) {
+        context.transcript.call(call.name(), call.arguments());
         if (!call.types().isEmpty()) {
             return JsonRecords.bind(call, context, scope);
         }

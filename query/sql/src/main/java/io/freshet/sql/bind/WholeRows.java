@@ -65,7 +65,10 @@ final class WholeRows {
         List<Expr> values = Field.values(item.names().fields());
         required.put(
                 values,
-                values.stream().filter(value -> !item.rel().mayBeNull(value)).toList());
+                values.stream()
+                        .filter(value ->
+                                value instanceof Expr.Column && !item.rel().mayBeNull(value))
+                        .toList());
     }
 
     /** A view that is bound again knows only the {@code named} columns that there were, but a whole row has all that there are. */

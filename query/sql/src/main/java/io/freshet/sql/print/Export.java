@@ -1,10 +1,13 @@
 package io.freshet.sql.print;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.ExprText;
 import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.CreationOrder;
@@ -20,14 +23,17 @@ import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
+import io.freshet.sql.bind.StoredQuery;
+import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a catalog as the statements that make it again, in a cluster with the same built-in sources. They hold no password. */
@@ -35,16 +41,41 @@ public final class Export {
     private static final String UTC = "UTC";
 
     private final Catalog catalog;
+    private final SystemObjects system;
     private final List<String> statements = new ArrayList<>();
+    private final List<String> failures = new ArrayList<>();
     private String zone = "";
 
-    private Export(Catalog catalog) {
-        this.catalog = catalog;
+    /**
+     * The statements, each with its semicolon.
+     *
+     * @param failures says of each view or function that has no statement why not
+     */
+    public record Script(List<String> statements, List<String> failures) {
+        /** The statements. It fails unless they make everything. */
+        public List<String> whole() {
+            if (!failures.isEmpty()) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the export lacks " + String.join("; and ", failures));
+            }
+            return statements;
+        }
     }
 
-    /** Each ends with its semicolon. */
-    public static List<String> of(Catalog catalog) {
-        Export export = new Export(catalog);
+    private Export(Catalog catalog, SystemObjects system) {
+        this.catalog = catalog;
+        this.system = system;
+    }
+
+    public static Script of(Catalog original, SystemObjects system) {
+        List<InlinedDef.Function> postponed = ambiguousIn(original);
+        Catalog catalog = original.apply(Lists.<InlinedDef.Function, CatalogChange>map(
+                postponed,
+                function -> new CatalogChange.Rename(
+                        function.id(), function.name().schema(), "exported function " + postponed.indexOf(function))));
+        Export export = new Export(catalog, system);
+
         export.useZone(null);
         export.writeRoles();
         catalog.followed().forEach(export::write);
@@ -56,13 +87,41 @@ public final class Export {
                 .filter(table -> catalog.followed(table.source()).isEmpty())
                 .forEach(export::write);
         for (long id : CreationOrder.of(catalog)) {
-            catalog.viewOfRelation(id).ifPresent(export::write);
-            catalog.inlined(id).ifPresent(export::write);
+            try {
+                catalog.viewOfRelation(id).ifPresent(export::write);
+                catalog.inlined(id).ifPresent(export::write);
+            } catch (SqlException e) {
+                export.failures.add(original.object(id).orElseThrow() + ", since " + e.getMessage());
+            }
         }
         catalog.roles().all().forEach(export::writeGrants);
         catalog.sinks().forEach(export::write);
         catalog.properties(Property.class).filter(Property::isDeclared).forEach(export::write);
-        return export.statements;
+        postponed.forEach(function -> export.add("ALTER FUNCTION "
+                + catalog.inlined(function.id()).orElseThrow().name().quoted()
+                + list(Lists.map(function.signature(), SqlType::toSql)) + " RENAME TO "
+                + Identifiers.quote(function.name().name())));
+        return new Script(export.statements, export.failures);
+    }
+
+    /** The functions whose defaults let them take another's arguments. No call could tell the two apart, so these get their names last. */
+    private static List<InlinedDef.Function> ambiguousIn(Catalog catalog) {
+        return catalog.inlined().stream()
+                .filter(InlinedDef.Function.class::isInstance)
+                .map(InlinedDef.Function.class::cast)
+                .filter(function -> catalog.functions(function.name()).stream()
+                        .anyMatch(other -> other.id() != function.id() && standsForShorterCall(function, other)))
+                .toList();
+    }
+
+    private static boolean standsForShorterCall(InlinedDef.Function function, InlinedDef.Function other) {
+        return IntStream.range(0, function.parameters().size())
+                .anyMatch(given -> function.parameters().get(given).defaultValue() != null
+                        && Collections.indexOfSubList(
+                                        other.signature(), function.signature().subList(0, given))
+                                == 0
+                        && (given == other.parameters().size()
+                                || other.parameters().get(given).defaultValue() != null));
     }
 
     private void add(String statement) {
@@ -72,7 +131,7 @@ public final class Export {
     private void useZone(@Nullable String wanted) {
         if (!zone.equals(Objects.requireNonNullElse(wanted, UTC))) {
             zone = Objects.requireNonNullElse(wanted, UTC);
-            add("SET TimeZone = " + literal(zone));
+            add("SET TimeZone = " + Identifiers.literal(zone));
         }
     }
 
@@ -107,8 +166,9 @@ public final class Export {
     private void write(PostgresSourceDef source) {
         List<String> options = new ArrayList<>();
         source.servers()
-                .forEach(server -> options.add((options.isEmpty() ? "primary " : "standby ") + literal(url(server))));
-        options.add("publication " + literal(source.publication()));
+                .forEach(server ->
+                        options.add((options.isEmpty() ? "primary " : "standby ") + Identifiers.literal(url(server))));
+        options.add("publication " + Identifiers.literal(source.publication()));
         add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM POSTGRES " + list(options));
     }
 
@@ -116,14 +176,15 @@ public final class Export {
         List<String> options = new ArrayList<>();
         String kind = switch (sink.destination()) {
             case SinkDef.Table table -> {
-                options.add("url " + literal(url(table.server())));
-                options.add("table " + literal(table.quoted()));
+                options.add("url " + Identifiers.literal(url(table.server())));
+                options.add("table " + Identifiers.literal(table.quoted()));
                 yield "POSTGRES";
             }
             case SinkDef.Topic topic -> {
-                options.add("brokers " + literal(topic.brokers()));
-                options.add("topic " + literal(topic.name()));
-                new TreeMap<>(topic.options()).forEach((name, value) -> options.add(name + " " + literal(value)));
+                options.add("brokers " + Identifiers.literal(topic.brokers()));
+                options.add("topic " + Identifiers.literal(topic.name()));
+                new TreeMap<>(topic.options())
+                        .forEach((name, value) -> options.add(name + " " + Identifiers.literal(value)));
                 yield "KAFKA";
             }
         };
@@ -146,7 +207,8 @@ public final class Export {
 
     private void write(ViewDef view) {
         useZone(view.timeZone());
-        add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted() + " AS\n" + QueryText.of(view, catalog));
+        add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted() + " AS\n"
+                + QueryText.named(new StoredQuery(view, catalog).checkedText(), view.words(), view.columns()));
         write(catalog.indexesOf(view), view.qualifiedName());
     }
 
@@ -159,19 +221,14 @@ public final class Export {
 
     private void write(InlinedDef definition) {
         useZone(definition.query().timeZone());
-        String query = QueryText.of(definition, catalog);
+        String query = QueryText.named(
+                new StoredQuery(definition, catalog, system).checkedText(),
+                definition.query().wording(),
+                definition.columns());
         if (definition instanceof InlinedDef.Function function) {
-            // Its body may qualify its parameters by the name that it had.
-            QualifiedName first = query.toLowerCase(Locale.ROOT)
-                            .contains(Identifiers.quote(function.writtenName()).toLowerCase(Locale.ROOT) + ".")
-                    ? new QualifiedName(function.name().schema(), function.writtenName())
-                    : function.name();
-            add("CREATE FUNCTION " + first.quoted() + function.header()
-                    + (function.quoted() ? " AS\n" + literal(query) : "\nBEGIN ATOMIC " + query + "; END"));
-            if (!first.equals(function.name())) {
-                add("ALTER FUNCTION " + first.quoted() + list(Lists.map(function.signature(), SqlType::toString))
-                        + " RENAME TO " + Identifiers.quote(function.name().name()));
-            }
+            add("CREATE FUNCTION " + function.name().quoted() + StoredQuery.headerOf(function, catalog)
+                    + (function.quoted() ? " AS\n" + Identifiers.literal(query) : "\nBEGIN ATOMIC " + query + "; END"));
+
         } else {
             add("CREATE VIEW " + definition.name().quoted() + (definition.asInvoker() ? " WITH (security_invoker)" : "")
                     + " AS\n" + query);
@@ -182,24 +239,28 @@ public final class Export {
         CatalogObject object = catalog.object(property.object()).orElseThrow();
         String target = object.kind().keywords() + " " + object.quoted()
                 + (catalog.inlined(object.id()).orElse(null) instanceof InlinedDef.Function function
-                        ? list(Lists.map(function.signature(), SqlType::toString))
+                        ? list(Lists.map(function.signature(), SqlType::toSql))
                         : "");
         switch (property) {
             case Property.Owner owner
             when owner.role() != Roles.FIRST_USER.id() -> add("ALTER " + target + " OWNER TO " + role(owner.role()));
+            // A replacement may have taken the column away.
+            case Property.Comment comment
+            when !comment.column().isEmpty()
+                    && ColumnDef.indexOf(catalog.columnsOf(object.id()), comment.column()) < 0 -> {}
             case Property.Comment comment ->
                 add("COMMENT ON "
                         + (comment.column().isEmpty()
                                 ? target
                                 : "COLUMN " + object.quoted() + "." + Identifiers.quote(comment.column()))
-                        + " IS " + literal(comment.text()));
+                        + " IS " + Identifiers.literal(comment.text()));
             case Property.Setting setting ->
                 add("ALTER " + target + " SET "
                         + String.join(".", Lists.map(List.of(setting.name().split("\\.", -1)), Identifiers::quote))
                         + " = "
                         + (setting.name().equals("search_path")
                                 ? setting.value().replaceAll("(?<=^|, )\"\"(?=,|$)", "''")
-                                : literal(setting.value())));
+                                : Identifiers.literal(setting.value())));
             case Property.DefaultGrant rule ->
                 add("ALTER DEFAULT PRIVILEGES FOR " + target
                         + catalog.object(rule.scope())
@@ -223,7 +284,7 @@ public final class Export {
             return Identifiers.quote(column.name()) + " "
                     + type.kind().catalogName().replace("int", "serial");
         }
-        return Identifiers.quote(column.name()) + " " + type
+        return Identifiers.quote(column.name()) + " " + type.toSql()
                 + (type.scalar().collated() == null
                         ? ""
                         : " COLLATE " + Identifiers.quote(type.collation().name()))
@@ -247,9 +308,5 @@ public final class Export {
 
     private static String list(List<String> items) {
         return "(" + String.join(", ", items) + ")";
-    }
-
-    private static String literal(String text) {
-        return "'" + text.replace("'", "''") + "'";
     }
 }

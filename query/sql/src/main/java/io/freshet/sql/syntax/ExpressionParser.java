@@ -43,9 +43,10 @@ final class ExpressionParser {
     /** An expression that ends at the first operator that binds no more tightly than {@code bound}. */
     Expression tighterThan(Precedence bound) {
         int outer = in.enter(1);
-        Expression left = prefixed();
+        Token first = in.peek();
+        Expression left = in.placed(first, prefixed());
         for (Precedence next = upcoming(); next.compareTo(bound) > 0; next = upcoming()) {
-            left = extend(left, next);
+            left = in.placed(first, extend(left, next));
             in.enter(1);
         }
         in.leave(outer);

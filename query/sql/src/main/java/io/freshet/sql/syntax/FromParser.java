@@ -57,11 +57,11 @@ final class FromParser {
         if (in.accept("cross", "join")) {
             return new From.Joined(Side.NEITHER, left, primary(), new From.Using(List.of()), null);
         }
-        boolean natural = in.accept("natural");
+        From.Natural natural = in.sees("natural") ? in.placed(in.next(), new From.Natural()) : null;
         Side keeps = keptSide();
         in.expect("join");
-        if (natural) {
-            return new From.Joined(keeps, left, primary(), new From.Natural(), null);
+        if (natural != null) {
+            return new From.Joined(keeps, left, primary(), natural, null);
         }
         // A join that still lacks its condition takes the joins that follow into its right side.
         From right = joins();
@@ -93,6 +93,10 @@ final class FromParser {
     }
 
     private From primary() {
+        return in.placed(in.peek(), item());
+    }
+
+    private From item() {
         boolean lateral = in.accept("lateral");
         if (in.seesParenthesizedQuery()) {
             return new From.Derived(queries.parenthesized(), lateral, alias());
@@ -159,6 +163,9 @@ final class FromParser {
     }
 
     private From.@Nullable Alias alias() {
-        return in.accept("as") || in.peek().isName() ? new From.Alias(in.name(), in.optionalNames()) : null;
+        Token first = in.peek();
+        return in.accept("as") || in.peek().isName()
+                ? in.placed(first, new From.Alias(in.name(), in.optionalNames()))
+                : null;
     }
 }

@@ -58,22 +58,26 @@ public final class Parser {
     }
 
     /** A stored query, and how deeply it nests. */
-    public record Stored(Query query, int depth) {}
+    public record Stored(Query query, int depth, Spans spans) {}
+
+    /** What a stored function says between its name and its body. */
+    public record StoredHeader(FunctionHeader header, Spans spans) {}
 
     public static Stored parseStored(String text) {
         Parser parser = new Parser(text);
+        Spans spans = parser.in.noteSpans();
         Statement statement = parser.statement();
         parser.in.accept(";");
         if (!(statement instanceof Statement.Select(Query query)) || !parser.in.sees(Kind.END)) {
             throw SqlException.unsupported("a function whose body is anything but one query");
         }
-        return new Stored(query, parser.in.deepest());
+        return new Stored(query, parser.in.deepest(), spans);
     }
 
-    /** That of a stored function. */
-    public static FunctionHeader parseHeader(String text) {
+    public static StoredHeader parseHeader(String text) {
         Parser parser = new Parser(text);
-        return new FunctionParser(parser.in, parser.queries).header();
+        Spans spans = parser.in.noteSpans();
+        return new StoredHeader(new FunctionParser(parser.in, parser.queries).header(), spans);
     }
 
     public static TypeName parseType(String text) {

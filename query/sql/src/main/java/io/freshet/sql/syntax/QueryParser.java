@@ -62,7 +62,8 @@ final class QueryParser {
             return Query.With.NONE;
         }
         int outer = in.enter(QUERY_DEPTH);
-        Query.With with = new Query.With(in.accept("recursive"), in.commaList(this::commonTable));
+        Query.With with =
+                new Query.With(in.accept("recursive"), in.commaList(() -> in.placed(in.peek(), commonTable())));
         in.leave(outer);
         return with;
     }
@@ -108,8 +109,10 @@ final class QueryParser {
             return parenthesized();
         } else if (in.accept("values")) {
             return Query.of(new Query.Values(in.commaList(() -> in.parenthesized(expressions::list))));
-        } else if (in.accept("table")) {
-            return selectFrom(in.qualifiedName(), List.of(), From.Heirs.ALL);
+        } else if (in.sees("table")) {
+            Query.Item all = new Query.Item(in.placed(in.next(), new Expression.Star(List.of())), null);
+            return select(
+                    List.of(all), in.placed(in.peek(), new From.Relation(in.qualifiedName(), null, From.Heirs.ALL)));
         }
         in.expect("select");
         return Query.of(select());
@@ -124,8 +127,11 @@ final class QueryParser {
         if (items.isEmpty()) {
             items.add(new Query.Item(new Expression.Star(List.of()), null));
         }
-        List<From> from = List.of(new From.Relation(relation, null, heirs));
-        return Query.of(new Query.Select(false, List.of(), items, from, null, null, null, Map.of()));
+        return select(items, new From.Relation(relation, null, heirs));
+    }
+
+    private static Query select(List<Query.Item> items, From from) {
+        return Query.of(new Query.Select(false, List.of(), items, List.of(from), null, null, null, Map.of()));
     }
 
     static Query selectValue(Expression value, @Nullable String name) {
@@ -157,12 +163,12 @@ final class QueryParser {
     }
 
     List<Query.Item> items() {
-        return in.commaList(this::item);
+        return in.commaList(() -> in.placed(in.peek(), item()));
     }
 
     private Query.Item item() {
-        if (in.accept("*")) {
-            return new Query.Item(new Expression.Star(List.of()), null);
+        if (in.sees("*")) {
+            return new Query.Item(in.placed(in.next(), new Expression.Star(List.of())), null);
         }
         Expression value = expressions.expression();
         boolean labelled = in.accept("as")

@@ -24,6 +24,7 @@ final class Tokens {
     private final String text;
     private final List<Token> tokens;
     private int @Nullable [] closers;
+    private @Nullable Spans spans;
     private int at;
     private int depth;
     private int deepest;
@@ -129,6 +130,20 @@ final class Tokens {
         origin = peek().start();
     }
 
+    /** From here on it notes where each part stands. */
+    Spans noteSpans() {
+        spans = new Spans();
+        return spans;
+    }
+
+    /** The part that has just been read, from this token on. */
+    <T> T placed(Token first, T part) {
+        if (spans != null) {
+            spans.note(part, new Spans.Span(first.start(), tokens.get(at - 1).end()));
+        }
+        return part;
+    }
+
     /** What the parser gives. If that is null, it has taken no token. */
     <T> @Nullable T attempt(Supplier<@Nullable T> parser) {
         int before = at;
@@ -161,11 +176,13 @@ final class Tokens {
         if (parts.size() == 3 && !parts.getFirst().equals("freshet")) {
             throw SqlException.unsupported("the cross-database reference " + String.join(".", parts));
         }
-        return new Name(
-                parts.size() == 1 ? null : parts.get(parts.size() - 2),
-                parts.getLast(),
-                first.start() - origin,
-                tokens.get(at - 1).end() - origin);
+        return placed(
+                first,
+                new Name(
+                        parts.size() == 1 ? null : parts.get(parts.size() - 2),
+                        parts.getLast(),
+                        first.start() - origin,
+                        tokens.get(at - 1).end() - origin));
     }
 
     /** An integer with an optional sign. */

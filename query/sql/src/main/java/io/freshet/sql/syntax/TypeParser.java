@@ -17,6 +17,7 @@ final class TypeParser {
     }
 
     TypeName type() {
+        Token first = in.peek();
         TypeName type = scalarType();
         boolean array = in.accept("array");
         while (in.accept("[")) {
@@ -26,7 +27,7 @@ final class TypeParser {
             in.expect("]");
             array = true;
         }
-        return array ? new TypeName(type.name(), type.modifiers(), true) : type;
+        return in.placed(first, array ? new TypeName(type.name(), type.modifiers(), true) : type);
     }
 
     /** Whether something like {@code timestamp(3) with time zone '...'} comes next. */
@@ -53,8 +54,8 @@ final class TypeParser {
     }
 
     Expression typedLiteral() {
-        TypeName type = scalarType();
-        Expression text = new Expression.Text(in.expect(Kind.STRING));
+        TypeName type = in.placed(in.peek(), scalarType());
+        Expression text = in.placed(in.peek(), new Expression.Text(in.expect(Kind.STRING)));
         if (type.modifiers().isEmpty()) {
             type = switch (type.name()) {
                 case "interval" -> interval();

@@ -7,12 +7,14 @@ import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ObjectNameType;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.IndexDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
+import io.freshet.sql.bind.StoredQuery;
 import io.freshet.sql.print.QueryText;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
@@ -91,9 +93,9 @@ final class Definitions {
                 "pg_get_functiondef(oid) text",
                 call -> call.routine()
                         .map(Routine::made)
-                        .map(function ->
-                                "CREATE OR REPLACE FUNCTION " + function.name().quoted() + function.header() + "\n"
-                                        + body(call.image(), function) + "\n"));
+                        .map(function -> "CREATE OR REPLACE FUNCTION "
+                                + function.name().quoted() + StoredQuery.headerOf(function, call.image().catalog) + "\n"
+                                + body(call.image(), function) + "\n"));
     }
 
     /** Null for what is no view that a statement has made. Clients expect the semicolon. */
@@ -105,7 +107,8 @@ final class Definitions {
         return " "
                 + catalog.viewOfRelation(view.id())
                         .map(stored -> QueryText.of(stored, catalog))
-                        .orElseGet(() -> QueryText.of(catalog.inlined(view.id()).orElseThrow(), catalog))
+                        .orElseGet(() ->
+                                QueryText.of(catalog.inlined(view.id()).orElseThrow(), catalog, SystemCatalog.OBJECTS))
                 + ";";
     }
 
@@ -182,7 +185,7 @@ final class Definitions {
     }
 
     private static String body(Image image, InlinedDef.Function function) {
-        String query = QueryText.of(function, image.catalog);
+        String query = QueryText.of(function, image.catalog, SystemCatalog.OBJECTS);
         return function.quoted() ? "AS '" + query.replace("'", "''") + "'" : "BEGIN ATOMIC\n " + query + ";\nEND";
     }
 

@@ -2,6 +2,7 @@ package io.freshet.gateway.catalog;
 
 import io.freshet.core.Check;
 import io.freshet.expr.value.GrantType;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.access.RoleDef;
@@ -210,7 +211,10 @@ final class StandardListings {
                             .setEach("SQL", "routine_body", "external_language")
                             .set(
                                     "routine_definition",
-                                    QueryText.of(Check.notNull(routine.made(), "the function"), image.catalog))
+                                    QueryText.of(
+                                            Check.notNull(routine.made(), "the function"),
+                                            image.catalog,
+                                            SystemCatalog.OBJECTS))
                             .set("parameter_style", "GENERAL")
                             .set(
                                     "is_deterministic",

@@ -38,7 +38,7 @@ final class FreshetSchema {
                         .column("fill_percent", SqlType.INT4, ViewState::fillPercent)
                         .column("replacement", TEXT, ViewState::replacement)
                         .column("sources", TEXT.array(), state -> state.view().sources())
-                        .byCaller("definition", TEXT, (caller, state) -> QueryText.of(state.view(), caller.catalog()))
+                        .costly("definition", TEXT, (catalog, state) -> QueryText.of(state.view(), catalog))
                         .column("failing", BOOLEAN, ViewState::failing)
                         .column(
                                 "time_zone",
@@ -68,7 +68,8 @@ final class FreshetSchema {
     private static CompletableFuture<List<Map.Entry<Integer, String>>> definitions(Caller caller, Job job) {
         Catalog catalog = caller.catalog();
         caller.user().checkSuperuser(catalog, "export the definitions");
-        return job.offload(() -> Export.of(new Trades(catalog).asStated()))
+        return job.offload(() -> Export.of(new Trades(catalog).asStated(), SystemCatalog.OBJECTS)
+                        .whole())
                 .thenApply(all -> IntStream.range(0, all.size())
                         .mapToObj(i -> Map.entry(i + 1, all.get(i)))
                         .toList());

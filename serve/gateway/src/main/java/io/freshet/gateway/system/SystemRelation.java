@@ -7,13 +7,17 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.rows.RowSource;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,9 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
         private final List<ColumnDef> columns = new ArrayList<>();
         private final List<BiFunction<Caller, T, Datum>> values = new ArrayList<>();
 
+        /** By their places, the columns that are computed off the loop. */
+        private final Map<Integer, BiFunction<Catalog, T, Datum>> costly = new HashMap<>();
+
         private Builder(String name, BiFunction<Caller, Job, CompletableFuture<List<T>>> lister) {
             this.name = name;
             this.lister = lister;
@@ -60,6 +67,12 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
             return this;
         }
 
+        /** A column that takes long to compute, from the catalog alone. */
+        Builder<T> costly(String column, SqlType type, BiFunction<Catalog, T, @Nullable Object> value) {
+            costly.put(columns.size(), (catalog, item) -> Sheet.datum(value.apply(catalog, item)));
+            return column(column, type, _ -> null);
+        }
+
         /** Columns that have the same value in every row. */
         Builder<T> fixed(SqlType type, @Nullable Object value, String... names) {
             for (String column : names) {
@@ -73,19 +86,41 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
                     name,
                     List.of(),
                     List.copyOf(columns),
-                    (caller, job, _, read) -> lister.apply(caller, job).thenApply(items -> rows(caller, items, read)));
+                    (caller, job, _, read) ->
+                            lister.apply(caller, job).thenCompose(items -> rows(caller, job, items, read)));
         }
 
-        private RowSource rows(Caller caller, List<T> items, BitSet read) {
+        private CompletableFuture<RowSource> rows(Caller caller, Job job, List<T> items, BitSet read) {
+            List<Datum[]> rows = items.stream()
+                    .map(item -> IntStream.range(0, values.size())
+                            .mapToObj(i -> read.get(i) ? values.get(i).apply(caller, item) : Datum.NULL)
+                            .toArray(Datum[]::new))
+                    .toList();
+            if (costly.keySet().stream().noneMatch(read::get)) {
+                return CompletableFuture.completedFuture(encoded(rows));
+            }
+            Catalog catalog = caller.catalog();
+            return job.offload(() -> {
+                costly.forEach((column, value) -> {
+                    for (int i = 0; read.get(column) && i < items.size(); i++) {
+                        rows.get(i)[column] = value.apply(catalog, items.get(i));
+                    }
+                });
+                return encoded(rows);
+            });
+        }
+
+        private static RowSource encoded(List<Datum[]> values) {
             RowBatch.Builder rows = RowBatch.builder();
             RowBuilder row = new RowBuilder();
-            for (T item : items) {
+            for (Datum[] each : values) {
                 row.clear();
-                for (int i = 0; i < values.size(); i++) {
-                    (read.get(i) ? values.get(i).apply(caller, item) : Datum.NULL).addTo(row);
+                for (Datum value : each) {
+                    value.addTo(row);
                 }
                 rows.add(1, row);
             }
+
             return RowSource.of(List.of(rows.build()));
         }
     }

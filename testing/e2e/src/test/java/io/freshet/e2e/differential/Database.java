@@ -1,13 +1,17 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,12 +35,34 @@ final class Database {
     /** Each table's rows, by primary key. */
     private final Map<TableDef, Map<List<Datum>, List<Datum>>> tables = new HashMap<>();
 
+    private long lastId = 1L << 40;
+
     Catalog catalog() {
         return catalog;
     }
 
     void define(String sql) {
         catalog = catalog.apply(bind(sql, catalog.version() + 1).changes());
+    }
+
+    /** Runs any DDL, as one transaction. The replacements that it asks for take over at once. */
+    void run(String sql) {
+        Catalog changed = catalog;
+        for (Parsed parsed : Sql.parse(sql)) {
+            if (!(parsed.statement() instanceof Command.SetSetting)) {
+                Environment environment = new Environment(changed, SystemCatalog.OBJECTS, () -> ++lastId);
+                changed = changed.apply(
+                        ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).guarded());
+            }
+        }
+        List<Long> drafts =
+                changed.replacements().drafts().stream().map(ViewDef::id).toList();
+        catalog = drafts.isEmpty()
+                ? changed
+                : changed.apply(List.of(
+                        new CatalogChange.CloseViews(drafts),
+                        new CatalogChange.SwitchViews(
+                                ++lastId, drafts.stream().collect(Collectors.toMap(id -> id, _ -> Frontier.EMPTY)))));
     }
 
     /** Binds a view without adding it to the catalog. */
