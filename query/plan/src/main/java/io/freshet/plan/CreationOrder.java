@@ -60,16 +60,17 @@ public final class CreationOrder {
         return Stream.concat(inputs.stream(), unread).toList();
     }
 
-    /** The changes that make them and their schemas in a new history, once that has the tables. */
+    /**
+     * The changes that make them and their schemas in a {@link Restoration}, once that has the tables. Workers need each materialized view after
+     * those that it reads. Nothing reads the others yet, and their texts may even name each other in a circle.
+     */
     public static List<CatalogChange> changesFor(Catalog catalog) {
         List<CatalogChange> changes = new ArrayList<>();
         catalog.madeSchemas.values().forEach(schema -> changes.add(new CatalogChange.CreateSchema(schema)));
-        for (long id : of(catalog)) {
-            catalog.viewOfRelation(id)
-                    .ifPresent(view -> changes.add(
-                            new CatalogChange.CreateView(view.afresh().of(id, view.name(), view.qualifiedName()))));
-            catalog.inlined(id).ifPresent(definition -> changes.add(new CatalogChange.DefineInlined(definition)));
-        }
+        catalog.inlined().forEach(definition -> changes.add(new CatalogChange.DefineInlined(definition)));
+        catalog.views()
+                .forEach(view -> changes.add(new CatalogChange.CreateView(
+                        view.afresh().of(view.relation(), view.name(), view.qualifiedName()))));
         return changes;
     }
 }

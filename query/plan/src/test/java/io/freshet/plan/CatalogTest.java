@@ -10,6 +10,7 @@ import io.freshet.plan.CatalogChange.CreateTable;
 import io.freshet.plan.CatalogChange.CreateView;
 import io.freshet.plan.CatalogChange.DropTable;
 import io.freshet.plan.CatalogChange.DropView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,31 @@ class CatalogTest {
         assertThat(catalog.version()).isEqualTo(1);
         assertThat(catalog.view("upper")).contains(UPPER);
         assertThat(empty.tables()).isEmpty();
+    }
+
+    @Test
+    void aRestoreTakesWhatTheRulesAcceptedInAnotherOrder() {
+        ViewDef inSchema = LOWER.of(LOWER.relation(), "reports.v", new QualifiedName("reports", "v"));
+        CatalogChange index = new CatalogChange.CreateIndex(new IndexDef(
+                5,
+                "recent",
+                LOWER.relation(),
+                List.of(new IndexDef.Key(COLUMNS.getFirst().name(), false, false))));
+        Catalog original = empty.apply(List.of(
+                new CreateTable(TABLE),
+                new CatalogChange.CreateSchema(new SchemaDef(4, "reports")),
+                new CreateView(inSchema),
+                index,
+                new CreateView(view(6, "reports.recent", LOWER.plan()))));
+        List<CatalogChange> changes = new ArrayList<>(List.of(new CreateTable(TABLE)));
+        changes.addAll(CreationOrder.changesFor(original));
+        changes.add(index);
+
+        assertThatThrownBy(() -> empty.apply(changes)).hasMessageContaining("already exists");
+        Catalog restored = Restoration.apply(empty, changes);
+        assertThat(restored.views()).containsExactlyElementsOf(original.views());
+        assertThat(restored.indexes()).isEqualTo(original.indexes());
+        assertThat(Restoration.apply(restored, changes).entries()).isEqualTo(restored.entries());
     }
 
     @Test

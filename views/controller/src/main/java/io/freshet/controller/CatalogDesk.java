@@ -12,6 +12,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogDelta;
+import io.freshet.plan.Restoration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -88,7 +89,9 @@ final class CatalogDesk {
             return new Command.CommitCatalog(null, CatalogReceipts.Request.of(writer, change, before), null, null);
         }
         try {
-            Catalog after = before.apply(change.changes());
+            Catalog after = Boolean.TRUE.equals(change.restored())
+                    ? Restoration.apply(before, change.changes())
+                    : before.apply(change.changes());
             check.accept(after);
             return new Command.CommitCatalog(
                     CatalogDelta.between(before, after), CatalogReceipts.Request.of(writer, change, after), null, null);

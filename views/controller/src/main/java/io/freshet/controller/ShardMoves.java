@@ -43,7 +43,10 @@ final class ShardMoves {
         }
         boolean areStoppedCopied = stores.copyStoppedViews(map);
         List<Group> working = groups.stream().filter(group -> !group.isBroken()).toList();
-        if (working.stream().anyMatch(group -> group.predates(map, catalog))) {
+        // No run steps a frozen view, so its new home would have no rows to show until its table has been copied.
+        if (working.stream().anyMatch(group -> group.predates(map, catalog))
+                || catalog.views().stream()
+                        .anyMatch(view -> catalog.replacements().isFrozen(view.id()))) {
             copiedSinceNanos = env.nanoTime();
             return map;
         }

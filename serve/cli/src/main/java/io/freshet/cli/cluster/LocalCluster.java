@@ -198,7 +198,8 @@ public final class LocalCluster {
         }
     }
 
-    private void requireFinished() {
+    /** Fails if this is the folder of a new history that has yet to get all of its backup. */
+    public void requireFinished() {
         require(
                 !Files.exists(folder.unfinishedMark()),
                 folder.root() + " holds a restore that has not finished: run that command again");

@@ -15,9 +15,10 @@ abstract class ClusterCommand extends BaseCommand {
         return LocalCluster.open(dir);
     }
 
-    /** The cluster, for a command that changes or copies it. It must be stopped, or of this release. */
+    /** The cluster, for a command that changes or copies it. It must be stopped or of this release, and not half restored. */
     final LocalCluster clusterOfThisRelease() throws IOException {
         LocalCluster cluster = cluster();
+        cluster.requireFinished();
         Admin.requireOwnRelease(cluster.config());
         return cluster;
     }

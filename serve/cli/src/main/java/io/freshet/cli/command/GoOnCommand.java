@@ -35,10 +35,10 @@ final class GoOnCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        ClusterConfig config = clusterOfThisRelease().config();
-        NodeSpec lost = config.node(name);
-        require(lost.role().isVoter(), name + " is not a voter, so nothing waits for it");
-        try (Admin admin = new Admin(config)) {
+        try (Admin admin = new Admin(clusterOfThisRelease().config())) {
+            ClusterConfig config = admin.config();
+            NodeSpec lost = config.node(name);
+            require(lost.role().isVoter(), name + " is not a voter, so nothing waits for it");
             Set<String> answering = admin.statuses().keySet();
             require(!answering.contains(name), name + " is running");
             List<String> survivors =

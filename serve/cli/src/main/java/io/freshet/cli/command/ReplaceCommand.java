@@ -13,7 +13,6 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
-import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +59,7 @@ final class ReplaceCommand extends ClusterCommand {
             if (moves && !stopped) {
                 GatewayReach.require(List.of(name), cluster, admin);
             }
-            if (lost.role().isVoter() && !isKnownToBeGone(cluster)) {
+            if (lost.role().isVoter()) {
                 requireOthersCaughtUp(lost, admin);
             }
             Membership next = admit(heirOf(lost, config), admin, admin.statuses());
@@ -146,7 +145,10 @@ final class ReplaceCommand extends ClusterCommand {
         }
     }
 
-    /** A voter that has not caught up may have an old or empty folder, and then the lost one's may be the only copy of some commits. */
+    /**
+     * A voter that has not caught up may have an old or empty folder, and then the lost one's may be the only copy of some commits. That
+     * this command finds it empty shows nothing: it may be on another machine, or on a disk that isn't mounted.
+     */
     private void requireOthersCaughtUp(NodeSpec lost, Admin admin) {
         List<String> others = admin.config().groupOf(lost).stream()
                 .filter(voter -> !voter.equals(name))
@@ -159,11 +161,5 @@ final class ReplaceCommand extends ClusterCommand {
                                 + " if you can, or vouch for the others with freshet go-on, and then replace it");
             });
         }
-    }
-
-    /** Whether this is where the node's folder would be, and it has nothing. */
-    private boolean isKnownToBeGone(LocalCluster cluster) throws IOException {
-        return cluster.holds(List.of(name))
-                && FileTrees.files(cluster.folder().nodeFolder(name)).isEmpty();
     }
 }

@@ -76,8 +76,7 @@ public final class Steering implements AutoCloseable {
     public void apply(Blueprint layout, Placer.Replicas replicas) throws IOException {
         ClusterConfig now = refresh();
         require(
-                !ClusterFolder.awaitsGateways(now)
-                        || (Files.exists(folder.loadedMark()) && !Files.exists(folder.unfinishedMark())),
+                !ClusterFolder.awaitsGateways(now) || Files.exists(folder.loadedMark()),
                 "this cluster is a restore that has not finished: run that command again");
         Membership.Change change = Placer.change(layout, now, replicas);
         if (!change.join().isEmpty()) {
@@ -161,6 +160,7 @@ public final class Steering implements AutoCloseable {
             if (!names.isEmpty()) {
                 progress.accept(
                         "Restarting " + describe(names) + "; " + order.left().size() + " to go");
+                awaitOtherReplicas(names);
                 batch.forEach(before);
                 relieve(gateways);
                 restart(names);
@@ -242,25 +242,15 @@ public final class Steering implements AutoCloseable {
     private void awaitAnotherGateway(List<String> leaving) {
         List<String> staying = new ArrayList<>(gateways());
         if (staying.removeAll(leaving) && !staying.isEmpty()) {
-            await(() -> anyServes(staying)
+            await(() -> !positions(staying).isEmpty()
                     ? Optional.empty()
                     : Optional.of("a gateway that stays to serve: " + describe(staying)));
         }
     }
 
-    /** A gateway that is cut off stays ready, but its heartbeats stop. */
-    private boolean anyServes(List<String> gateways) {
-        long asked = System.nanoTime();
-        Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
-        return admin.reports(gateways).entrySet().stream().anyMatch(report -> {
-            Heard last = roll.get(report.getKey());
-            return report.getValue().status().ready() && (last == null || !last.isOverdue(asked));
-        });
-    }
-
     /**
      * A replica leaves after a few seconds, and its kept log with it. So those that stay must have got as far already.
-     * Being ready doesn't show that, since one that is cut off stays ready.
+     * Being ready doesn't show that, since one that is cut off from its source stays ready.
      */
     private void awaitOtherReplicas(List<String> leaving) {
         ClusterConfig config = admin.config();
@@ -297,11 +287,14 @@ public final class Steering implements AutoCloseable {
         return Collections.max(known);
     }
 
-    /** The positions of those of these nodes that answer, and are ready. */
+    /** The positions of those of these nodes that can stand in for others. One that is cut off stays ready, but its heartbeats stop. */
     private Map<String, Long> positions(List<String> nodes) {
+        long asked = System.nanoTime();
+        Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
         Map<String, Long> positions = new HashMap<>();
         admin.reports(nodes).forEach((name, report) -> {
-            if (report.status().ready()) {
+            Heard last = roll.get(name);
+            if (report.status().ready() && (last == null || !last.isOverdue(asked))) {
                 positions.put(name, report.status().position());
             }
         });
@@ -385,10 +378,7 @@ public final class Steering implements AutoCloseable {
     }
 
     private boolean isReady(List<String> names) {
-        return admin.reports(names).values().stream()
-                        .filter(report -> report.status().ready())
-                        .count()
-                == names.size();
+        return positions(names).size() == names.size();
     }
 
     /** The runs that a restart must spare. Nothing is known of them while the controller elects a leader. */

@@ -96,6 +96,11 @@ class RepairTest {
         cluster.freshet("start", "shop-3").succeeded();
 
         assertThat(cluster.freshet("replace", "shop-2").failed()).contains("only copy", "go-on");
+        Path newMachine = Files.createDirectories(scratch.resolve("new/shop-2")).getParent();
+        cluster.config().save(newMachine.resolve(ClusterConfig.FILE_NAME));
+        assertThat(Program.freshet("replace", "shop-2", "--host", "127.0.0.2", "--dir", newMachine)
+                        .failed())
+                .contains("only copy");
         cluster.kill("shop-1");
         FileTrees.delete(folder);
         cluster.freshet("start", "shop-1").succeeded();
@@ -140,6 +145,12 @@ class RepairTest {
         cluster.freshet("backup", "--to", earlier).succeeded();
         write("DELETE FROM shop.items WHERE id <> 4");
         write("INSERT INTO shop.items VALUES (5) ON CONFLICT DO NOTHING");
+        // Their texts name each other in a circle.
+        cluster.psql(
+                        "CREATE MATERIALIZED VIEW upper AS TABLE total",
+                        "CREATE VIEW plain AS TABLE upper",
+                        "CREATE OR REPLACE MATERIALIZED VIEW total AS WITH unused AS (TABLE plain) SELECT count(*) FROM shop.items")
+                .succeeded();
         cluster.freshet("backup", "--to", backup).succeeded();
         cluster.freshet("down").succeeded();
 
@@ -156,10 +167,16 @@ class RepairTest {
             TestCluster.await("nodes are starting", () -> Files.exists(dir.resolve("run/shop-1.pid")));
             killed.destroyForcibly().onExit().join();
             assertThat(Program.freshet("up", "--dir", dir).failed()).contains("has not finished");
+            assertThat(Program.freshet("apply", "--gateways", 3, "--dir", dir).failed())
+                    .contains("has not finished");
+            assertThat(Program.freshet("backup", "--to", backup + "-again", "--dir", dir)
+                            .failed())
+                    .contains("has not finished");
 
             Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir)
                     .succeeded();
             assertThat(cluster.psql("TABLE total").succeeded()).isEqualTo("2");
+            assertThat(cluster.psql("TABLE plain").succeeded()).isEqualTo("2");
         } finally {
             Program.freshet("down", "--dir", dir);
         }

@@ -1,12 +1,17 @@
 package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.Steering;
+import io.freshet.cli.status.Admin;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.roll.Heard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -91,11 +97,18 @@ class RestartTest {
                             "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t")
                     .succeeded();
             cluster.freshet("backup", "--to", backup).succeeded();
+            Path earlier = Files.createDirectory(scratch.resolve("earlier"));
+            cluster.config().save(earlier.resolve(ClusterConfig.FILE_NAME));
+            String laterVoter =
+                    "store-%d-1".formatted(cluster.config().shardMap().shards().size() + 1);
             cluster.freshet(
                             "apply",
                             "--shards",
                             cluster.config().shardMap().shards().size() + 1)
                     .succeeded();
+            assertThat(Program.freshet("go-on", "--without", laterVoter, "--dir", earlier)
+                            .failed())
+                    .contains(laterVoter + " is running");
             cluster.freshet("restore", "--from", backup).succeeded();
             assertThat(cluster.psql("SELECT * FROM v").succeeded()).isEqualTo("1");
 
@@ -104,6 +117,32 @@ class RestartTest {
             cluster.freshet("drain", "gateway-2").succeeded();
             Program.freshet("drain", "gateway-2", "--dir", stale).succeeded();
             assertThat(cluster.freshet("drain", "a-r9").failed()).contains("a-r9");
+        }
+    }
+
+    /** The source is idle, so the replica that is cut off is as far as the other. */
+    @Test
+    void aReplicaThatIsCutOffStandsInForNone() throws IOException {
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.freshet("fault", "isolate", "a-r2").succeeded();
+            try (Admin admin = new Admin(cluster.config());
+                    Steering steering = new Steering(LocalCluster.open(cluster.dir()), _ -> {})) {
+                TestCluster.await("its heartbeat is overdue", () -> {
+                    long asked = System.nanoTime();
+                    Heard last = admin.roll(Duration.ofSeconds(1)).get("a-r2");
+                    return last != null && last.isOverdue(asked);
+                });
+
+                // The first of each group goes before the second of any.
+                assertThatThrownBy(() -> steering.restartAll(null, node -> {
+                            boolean isLaterVoter =
+                                    node.role().isVoter() && !node.name().endsWith("-1");
+                            if (isLaterVoter || node.role() == Role.REPLICA) {
+                                throw new CancellationException(isLaterVoter ? "passed over" : node.name());
+                            }
+                        }))
+                        .hasMessage("passed over");
+            }
         }
     }
 

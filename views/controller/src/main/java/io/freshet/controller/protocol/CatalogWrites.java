@@ -24,7 +24,7 @@ public final class CatalogWrites {
      * Applies all the changes or none.
      *
      * @param known the id that the client knows the transaction by, if it has asked for one
-     * @param restored true if they come from a backup, whose cluster had accepted them, so that no limit refuses them now
+     * @param restored true if they come from a backup, whose cluster had accepted them, so that no rule or limit refuses them now
      */
     public record Change(
             Stamp stamp,

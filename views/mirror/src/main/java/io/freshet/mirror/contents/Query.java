@@ -18,6 +18,7 @@ import io.freshet.store.rows.Pieces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -151,8 +152,10 @@ public record Query(
                     .toList();
         }
         List<Run> runs = terms.runs();
-        if (path instanceof AccessPath.Total) {
-            long total = runs.stream().mapToLong(Run::total).sum();
+        // A count that is too big is left to a scan, whose reader refuses it.
+        OptionalLong count = path instanceof AccessPath.Total ? Run.total(runs) : OptionalLong.empty();
+        if (count.isPresent()) {
+            long total = count.getAsLong();
             byte[] nulls = new byte[filter.types().size()];
             return total == 0
                     ? List.of()

@@ -124,8 +124,7 @@ public final class ViewContents {
         Access access = Access.choose(condition, wanted, offer);
 
         long met = switch (access.path()) {
-            case AccessPath.Total _ ->
-                rows.runs().stream().mapToLong(Run::total).sum();
+            case AccessPath.Total _ -> Run.total(rows.runs()).orElse(Long.MAX_VALUE);
             case AccessPath.ByKey key
             when !offer.hashed().contains(key.columns()) -> key.keys().size();
             case AccessPath path -> offer.count(path);

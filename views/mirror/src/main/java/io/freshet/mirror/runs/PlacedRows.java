@@ -3,6 +3,7 @@ package io.freshet.mirror.runs;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.RowMapView;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.math.BigInteger;
 
 /**
  * Different rows with counts, in the order of their places and then of their bytes. Each block has an equal share of the places, and
@@ -12,7 +13,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
  * @param negativeBytes of those with a negative count
  * @param total the sum of the counts
  */
-record PlacedRows(Blocks blocks, long size, long bytes, long negativeBytes, long total) {
+record PlacedRows(Blocks blocks, long size, long bytes, long negativeBytes, BigInteger total) {
     private static final int ROWS_PER_BLOCK = 4;
     private static final int BYTES_PER_BLOCK = 512;
 
@@ -40,6 +41,9 @@ record PlacedRows(Blocks blocks, long size, long bytes, long negativeBytes, long
         private long negativeBytes;
         private long total;
 
+        /** How often the total has passed the greatest long, less how often the least. */
+        private long wraps;
+
         Writer(Space space, long mostRows, long mostBytes) {
             this.out = space.writer(mostBytes);
             this.blocks = Math.clamp(
@@ -59,14 +63,17 @@ record PlacedRows(Blocks blocks, long size, long bytes, long negativeBytes, long
             System.arraycopy(data, offset, block, length, rowLength);
             length += rowLength;
             size++;
-            total += count;
+            long sum = total + count;
+            wraps += ((total ^ sum) & (count ^ sum)) < 0 ? Long.signum(count) : 0;
+            total = sum;
             bytes += length - start;
             negativeBytes += count < 0 ? length - start : 0;
         }
 
         PlacedRows finish() {
             endBlocksBefore(blocks);
-            return new PlacedRows(out.finish(), size, bytes, negativeBytes, total);
+            BigInteger exact = BigInteger.valueOf(wraps).shiftLeft(Long.SIZE).add(BigInteger.valueOf(total));
+            return new PlacedRows(out.finish(), size, bytes, negativeBytes, exact);
         }
 
         private void endBlocksBefore(int next) {

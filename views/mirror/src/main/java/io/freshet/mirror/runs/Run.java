@@ -3,12 +3,14 @@ package io.freshet.mirror.runs;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.RowMapView;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** Different rows, each with a count that is not zero, and their indexes. */
@@ -117,9 +119,12 @@ public final class Run {
         return rows.size();
     }
 
-    /** The sum of the counts. */
-    public long total() {
-        return sign * rows.total();
+    /** The sum of these runs' counts, unless it is too big for a long. */
+    public static OptionalLong total(List<Run> runs) {
+        BigInteger total = runs.stream()
+                .map(run -> run.sign < 0 ? run.rows.total().negate() : run.rows.total())
+                .reduce(BigInteger.ZERO, BigInteger::add);
+        return total.bitLength() < Long.SIZE ? OptionalLong.of(total.longValue()) : OptionalLong.empty();
     }
 
     /** The size of the rows as a batch. */

@@ -27,6 +27,7 @@ import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +105,35 @@ class AccessPathsTest {
         }
         assertThat(taken).contains("Scan", "ByKey", "InOrder", "Stop", "Several", "Total");
         assertThat(contents.runs().fileBytes() > 0).isEqualTo(memoryBytes < 1 << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "5, 0", "1, 2", "4, 4"})
+    void aCountBeyondABigintDoesNotWrapAround(int loaded, int added) {
+        ViewContents contents =
+                new ViewContents(env, new RunMemory(env, 1 << 30, () -> views), KeyColumns.NONE, () -> {});
+        views.add(contents);
+        contents.load(hugeCopies(loaded));
+        contents.add(hugeCopies(added));
+
+        BigInteger count = BigInteger.ZERO;
+        for (RowBatch batch :
+                answer(contents, Exprs.TRUE, new Wanted.Count(), Changes.NONE).resultNow()) {
+            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                count = count.add(BigInteger.valueOf(row.diff()));
+            }
+        }
+        assertThat(count).isEqualTo(BigInteger.valueOf(loaded + added).shiftLeft(62));
+    }
+
+    private RowBatch hugeCopies(int different) {
+        RowBatch.Builder batch = RowBatch.builder();
+        for (int i = 0; i < different; i++) {
+            List<Datum> values = new ArrayList<>(Collections.nCopies(TYPES.size(), Datum.NULL));
+            values.set(0, Datum.of(++lastId));
+            batch.add(1L << 62, Datum.toRow(values));
+        }
+        return batch.build();
     }
 
     @Test

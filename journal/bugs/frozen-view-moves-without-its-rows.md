@@ -1,0 +1,13 @@
+# A view that awaited a copy stopped answering when it moved to another shard
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** While PostgreSQL's table was being copied afresh, its view answered from its last frontier. After `apply --shards` and a drain, reads waited until the copy had ended, and a subscriber then got `72000`.
+
+**Cause.** A view's new home is filled by its run, and no run steps a frozen view. The move neither waited for it nor copied its rows.
+
+**Fix.** Shards hand over only while no view is frozen. Copying the rows, as for a view that was stopped at a limit, would not delay the move, and was not tried.
+
+**Test.** Only `promise/view-that-awaits-a-copy-is-unreadable-once-it-moves.py`, which failed before.
+
+**Cost.** Adding or draining a shard waits for such a copy.
