@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -151,12 +153,13 @@ final class RocksMap implements DiskMap {
     }
 
     /** Makes a folder that opens as this map is now, out of hard links to its tables and copies of its other files. */
-    void linkInto(Path folder) throws RocksDBException {
-        try (Checkpoint checkpoint = Checkpoint.create(database.rocks)) {
-            checkpoint.createCheckpoint(folder.toString());
-        } finally {
-            Reference.reachabilityFence(this);
-        }
+    void linkInto(Path folder) {
+        var _ = hold("copy", this, () -> {
+            try (Checkpoint checkpoint = Checkpoint.create(database.rocks)) {
+                checkpoint.createCheckpoint(folder.toString());
+            }
+            return folder;
+        });
         var _ = read(this, () -> {
             RocksManifest.check(folder);
             return folder;
@@ -180,14 +183,7 @@ final class RocksMap implements DiskMap {
     }
 
     private <T extends @Nullable Object> T read(Object holder, RocksMaps.Work<T> work) {
-        return this.<T>hold("read", holder, () -> {
-            try {
-                return work.run();
-            } catch (RocksDBException e) {
-                maps.reportDamage(new DiskException("cannot read " + database.folder + ": " + e.getMessage(), e));
-                throw e;
-            }
-        });
+        return this.<T>hold("read", holder, _ -> true, work);
     }
 
     private void awaitCompaction() throws RocksDBException {
@@ -222,10 +218,22 @@ final class RocksMap implements DiskMap {
         }
     }
 
-    /** Keeps the cleaner away from {@code holder} while native code uses what it holds. */
+    /** A compaction that meets damage fails the next write or copy, which may also fail for want of room. */
     private <T extends @Nullable Object> T hold(String verb, Object holder, RocksMaps.Work<T> work) {
+        return this.<T>hold(
+                verb, holder, e -> e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption, work);
+    }
+
+    /** Keeps the cleaner away from {@code holder} while native code uses what it holds. */
+    private <T extends @Nullable Object> T hold(
+            String verb, Object holder, Predicate<RocksDBException> isDamage, RocksMaps.Work<T> work) {
         try {
-            return RocksMaps.attempt(verb, database.folder, work);
+            return RocksMaps.<T>attempt(verb, database.folder, work);
+        } catch (DiskException e) {
+            if (e.getCause() instanceof RocksDBException cause && isDamage.test(cause)) {
+                maps.reportDamage(e);
+            }
+            throw e;
         } finally {
             Reference.reachabilityFence(holder);
         }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -114,6 +115,27 @@ class RocksMapTest {
     void damageInAMapThatWasOpenedUncheckedStopsTheNodeAndIsFoundByItsNextStart() throws IOException {
         List<Throwable> reported = new ArrayList<>();
         FolderDisk disk = new FolderDisk(folder, reported::add);
+        List<DiskMap.SavedFile> files = saveAndSpoil(disk);
+
+        DiskMap.Snapshot unchecked = disk.openMap(SAVED, files, 0).snapshot();
+        assertThatThrownBy(() -> valuesOf(unchecked)).isInstanceOf(DiskException.class);
+        assertThat(reported).singleElement().isInstanceOf(DiskException.class);
+        assertThat(disk.openMap(SAVED, files, 0)).isNull();
+    }
+
+    @Test
+    @Timeout(60)
+    void soIsDamageThatACompactionMeetsFirst() throws IOException {
+        FolderDisk disk = new FolderDisk(folder);
+        List<DiskMap.SavedFile> files = saveAndSpoil(disk);
+        DiskMap unchecked = disk.openMap(SAVED, files, 0);
+
+        assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> write(unchecked, 1, "later")))
+                .isInstanceOf(DiskException.class);
+        assertThat(disk.openMap(SAVED, files, 0)).isNull();
+    }
+
+    private List<DiskMap.SavedFile> saveAndSpoil(FolderDisk disk) throws IOException {
         DiskMap map = disk.newMap();
         write(map, 1, "first");
         List<DiskMap.SavedFile> files = disk.saveMap(map, SAVED);
@@ -127,11 +149,7 @@ class RocksMapTest {
         spoiled[spoiled.length / 4] ^= 4;
         Files.delete(table);
         Files.write(table, spoiled);
-
-        DiskMap.Snapshot unchecked = disk.openMap(SAVED, files, 0).snapshot();
-        assertThatThrownBy(() -> valuesOf(unchecked)).isInstanceOf(DiskException.class);
-        assertThat(reported).singleElement().isInstanceOf(DiskException.class);
-        assertThat(disk.openMap(SAVED, files, 0)).isNull();
+        return files;
     }
 
     @Test
