@@ -14,6 +14,11 @@ record ClientLine(Inbox inbox) implements Presence.Line {
     }
 
     @Override
+    public long backlogBytes() {
+        return inbox.backlogBytes();
+    }
+
+    @Override
     public void probe() {
         Channel channel = inbox.channel;
         // A client that closes with data unread resets the connection by itself.

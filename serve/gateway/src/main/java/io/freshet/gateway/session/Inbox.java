@@ -99,6 +99,11 @@ final class Inbox {
         return bytes >= BACKLOG_BYTES || decoder.hasBufferedInput();
     }
 
+    /** See {@link Presence.Line#backlogBytes}. */
+    long backlogBytes() {
+        return channel.config().isAutoRead() ? bytes + decoder.bufferedBytes() : Long.MAX_VALUE;
+    }
+
     private void count(Frontend.Request request, int copies) {
         bytes += copies * weight(request);
         syncs += request instanceof Frontend.Sync ? copies : 0;

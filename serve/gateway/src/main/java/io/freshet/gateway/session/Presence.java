@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -13,6 +14,9 @@ import java.util.function.Supplier;
  * Keeps a client that has gone from committing. Its close is seen only after all that it sent before, and much of that may
  * still wait in its own machine. But a closed socket answers any data with a reset, which overtakes everything. So while
  * much input waits behind a commit, the client is sent a message that means nothing, again and again.
+ *
+ * <p>A proxy acknowledges those for a client that has gone, and closes only once it has failed to pass one on. So after a gap in
+ * them, a commit also gives it the time for that, or to deliver all that it has and the close behind it.
  */
 final class Presence implements CommitGuard {
     private static final Duration PROBE_PERIOD = Duration.ofMillis(50);
@@ -21,9 +25,18 @@ final class Presence implements CommitGuard {
     /** Of the 2 s for which a commit may outlive its client, this is what the writer's lease leaves. */
     private static final long LONGEST_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** Enough for a proxy to try three probes on a client that is far away. */
+    private static final long LONGEST_RELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A proxy that has input stored delivers it faster than this, so a backlog that stays smaller is all that there is. */
+    private static final long RELAY_NANOS_PER_BYTE = 1000;
+
     /** The connection to the client. */
     interface Line {
         boolean mayHideAClose();
+
+        /** How much input waits. If no more is being read, that counts as endless. */
+        long backlogBytes();
 
         void probe();
 
@@ -40,6 +53,9 @@ final class Presence implements CommitGuard {
 
     /** Whether the probes had a gap, and none has been answered since. */
     private boolean inDoubt;
+
+    /** When the probes began again, if a proxy has yet to have its time since. */
+    private @Nullable Long resumedAt;
 
     private long polledAt;
 
@@ -88,9 +104,17 @@ final class Presence implements CommitGuard {
     private CompletableFuture<Done> confirm(Job job) {
         probeIfDue();
         polledAt = env.nanoTime();
-        return Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0
+        return Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0 || awaitsRelay()
                 ? Futures.againAfter(job.sleep(ANSWER_POLL).thenRun(this::poll))
                 : Futures.stop());
+    }
+
+    private boolean awaitsRelay() {
+        long backlog = Math.min(line.backlogBytes(), LONGEST_RELAY_NANOS / RELAY_NANOS_PER_BYTE);
+        if (resumedAt != null && polledAt - resumedAt >= backlog * RELAY_NANOS_PER_BYTE) {
+            resumedAt = null;
+        }
+        return resumedAt != null;
     }
 
     /** The kernel tells only whether everything has been acknowledged, so no probe follows one that is awaited. */
@@ -102,6 +126,7 @@ final class Presence implements CommitGuard {
             probeIfDue();
         } else if (line.hasAcknowledgedAll()) {
             inDoubt = false;
+            resumedAt = now;
             long silence = now - probedAt;
             if (silence >= LONGEST_GAP_NANOS) {
                 // The client may have closed during that silence.

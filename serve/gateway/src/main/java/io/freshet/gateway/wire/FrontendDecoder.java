@@ -44,6 +44,11 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
         return actualReadableBytes() > 0 || copyBytesLeft > 0 || refusedBytesLeft > 0;
     }
 
+    /** How much has arrived of a message that is not yet whole. */
+    public int bufferedBytes() {
+        return actualReadableBytes();
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
         try {

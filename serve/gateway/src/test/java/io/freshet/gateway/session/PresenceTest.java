@@ -51,6 +51,14 @@ class PresenceTest {
         assertThat(commits).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 70, 250})
+    void norDoesOneThatHasGoneFromBehindAProxy(int roundTripMillis) {
+        commit(new Presence(env, new Proxy(Duration.ofMillis(roundTripMillis))));
+        sim.runFor(Duration.ofSeconds(20));
+        assertThat(commits).isZero();
+    }
+
     private void commit(Presence presence) {
         var _ = presence.pass(job, () -> {
             commits++;
@@ -58,7 +66,31 @@ class PresenceTest {
         });
     }
 
-    private final class Distant implements Presence.Line {
+    /** It is near, and has megabytes of a client that has gone. One probe draws that one's reset, the next closes the proxy's socket, and the third finds that closed. */
+    private final class Proxy extends Distant {
+        private final Duration toClientAndBack;
+        private final long start = env.nanoTime();
+        private boolean isReset;
+
+        Proxy(Duration toClientAndBack) {
+            super(Duration.ofMillis(1));
+            this.toClientAndBack = toClientAndBack;
+        }
+
+        @Override
+        public long backlogBytes() {
+            return super.backlogBytes() + (env.nanoTime() - start) / 100;
+        }
+
+        @Override
+        public void probe() {
+            super.probe();
+            closed = isReset;
+            env.schedule(toClientAndBack, () -> isReset = true);
+        }
+    }
+
+    private class Distant implements Presence.Line {
         private final Duration oneWay;
         private int unacknowledged;
 
@@ -69,6 +101,11 @@ class PresenceTest {
         @Override
         public boolean mayHideAClose() {
             return true;
+        }
+
+        @Override
+        public long backlogBytes() {
+            return 8192;
         }
 
         @Override
