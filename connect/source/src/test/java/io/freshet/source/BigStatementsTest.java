@@ -234,6 +234,24 @@ class BigStatementsTest {
     }
 
     @Test
+    void aLongLoadOfASerialTableEndsThoughOthersKeepInserting() {
+        SimulatedSource source = new SimulatedSource(1, "CREATE TABLE s.t (id serial PRIMARY KEY, body text)");
+        keepInserting(source);
+        Transaction transaction = source.writer.begin();
+        for (int i = 0; i < 12; i++) {
+            source.execute(transaction, "INSERT INTO s.t (body) VALUES ('" + "x".repeat(900_000) + "')");
+        }
+
+        assertThat(state(source.commit(transaction))).isEqualTo("ok");
+        assertThat(count(source.commit("SELECT * FROM s.t WHERE body <> ''"))).isEqualTo(12);
+    }
+
+    private static void keepInserting(SimulatedSource source) {
+        source.startCommit("INSERT INTO s.t (body) VALUES ('')");
+        source.sim.after(ofMillis(1), () -> keepInserting(source));
+    }
+
+    @Test
     void aFewRowsCanBeDeletedFromNearlyFullDisksHoweverLongTheyAre() {
         SimulatedSource source = withRows(1000, 1000);
         for (String voter : VOTERS) {

@@ -2,6 +2,7 @@ package io.freshet.plan;
 
 import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,10 @@ public record TableDef(
                 id, source, name, columns, primaryKey, backfill, dropped, upstream, generation, constraint, notes);
     }
 
+    public boolean hasSerialKey() {
+        return columns.stream().anyMatch(column -> Serial.isDefault(column.defaultValue()));
+    }
+
     public List<SqlType> types() {
         return ColumnDef.types(columns);
     }
@@ -150,7 +155,7 @@ public record TableDef(
     /** Each list of places that a query may group by, and still use the other columns. */
     public List<List<Integer>> groupingKeys() {
         return Stream.concat(Stream.of(primaryKey), Stream.ofNullable(upstream == null ? null : upstream.otherKey()))
-                .filter(key -> !key.isEmpty())
+                .filter(key -> !key.isEmpty() && !awaitsKey())
                 .toList();
     }
 
@@ -202,7 +207,7 @@ public record TableDef(
 
     /**
      * Whether a plan may rely on the column having no NULL. A NOT NULL column without a default can be added only to an
-     * empty table, but a row may race with it.
+     * empty table, but rows from before that remain in its source's log.
      */
     public boolean neverNull(int place) {
         return columns.get(place).notNull()

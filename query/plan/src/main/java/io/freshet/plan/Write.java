@@ -1,8 +1,10 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to one table, prepared once and run with parameters.
@@ -60,8 +62,17 @@ public sealed interface Write {
     @Tag(5)
     record Delete(TableDef table, Expr where) implements Write {}
 
+    /**
+     * Removes all rows.
+     *
+     * @param restarts true if the table's serial numbers start from 1 again, and otherwise null
+     */
     @Tag(6)
-    record Truncate(TableDef table) implements Write {}
+    record Truncate(TableDef table, @Since(6) @Nullable Boolean restarts) implements Write {
+        public Truncate(TableDef table) {
+            this(table, null);
+        }
+    }
 
     record Assignment(int column, Expr value) {}
 }

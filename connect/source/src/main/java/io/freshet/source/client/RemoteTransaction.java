@@ -29,7 +29,7 @@ final class RemoteTransaction implements Transaction {
     /** A history that takes several requests can be spoiled between them, every time. */
     private static final int MAX_RERUNS = 5;
 
-    /** A history on disk takes long to send, so its transaction insists once it has had to send it twice. */
+    /** So its transaction insists once it has had to send it twice. */
     private static final long STRUGGLING_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final Duration SIGNAL_PERIOD = WriterProtocol.LONGEST_SILENCE.dividedBy(5);
@@ -57,7 +57,7 @@ final class RemoteTransaction implements Transaction {
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
-    private int rerunsFromDisk;
+    private int longReruns;
     private long patienceNanos;
     private boolean isSignalling;
     private boolean takesTurns;
@@ -92,7 +92,7 @@ final class RemoteTransaction implements Transaction {
     }
 
     long patienceNanos() {
-        return rerunsFromDisk < 2 ? patienceNanos : Math.max(patienceNanos, STRUGGLING_PATIENCE_NANOS);
+        return longReruns < 2 ? patienceNanos : Math.max(patienceNanos, STRUGGLING_PATIENCE_NANOS);
     }
 
     @Override
@@ -284,7 +284,10 @@ final class RemoteTransaction implements Transaction {
 
     /** Nothing ran, because the primary no longer has the workspace. */
     void onLost(SqlError reason) {
-        if (!history.isWhole() || (canRollBack() ? ++reruns : ++rerunsFromDisk) > MAX_RERUNS) {
+        if (!canRollBack() || history.heapBytes() >= REQUEST_BYTES) {
+            longReruns++;
+        }
+        if (!history.isWhole() || ++reruns > MAX_RERUNS) {
             onFailed(List.of(), reason);
         } else {
             inFlight = null;

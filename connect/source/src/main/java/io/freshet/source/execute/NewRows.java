@@ -7,22 +7,30 @@ import io.freshet.expr.eval.Bindings;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The run of an INSERT or a COPY. */
 final class NewRows implements Execution {
     private static final int ROWS_PER_PREFETCH = 32;
 
-    private final UnaryOperator<Slice> check;
+    private final Preparation check;
     private final Output output;
     private final Supplier<@Nullable Slice> next;
     private final Consumer<Slice> store;
 
+    /** The next row, while the search for its serial number takes turns. */
+    private @Nullable Slice unprepared;
+
     /** The row that is being stored, which a detour may interrupt. */
     private @Nullable Slice inHand;
 
-    private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, UnaryOperator<Slice> check, Consumer<Slice> store) {
+    private interface Preparation {
+        /** The row as it is to be stored, or null if that needs another turn. */
+        @Nullable
+        Slice apply(Slice row, Turn turn);
+    }
+
+    private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, Preparation check, Consumer<Slice> store) {
         this.check = check;
         this.output = inputs.output();
         this.next = next;
@@ -66,14 +74,15 @@ final class NewRows implements Execution {
                 insertInto(inputs));
     }
 
-    private static UnaryOperator<Slice> checkOf(TableWork work, boolean restored) {
+    private static Preparation checkOf(TableWork work, boolean restored) {
         TableShape shape = work.shape();
-        if (shape.hasSerialKey()) {
-            return restored
-                    ? work.numbering()::pass
-                    : row -> shape.check(work.numbering().number(row));
+        if (restored) {
+            return (row, _) -> shape.hasSerialKey() ? work.numbering().pass(row) : row;
         }
-        return restored ? UnaryOperator.identity() : shape::check;
+        return (row, turn) -> {
+            Slice whole = shape.hasSerialKey() ? work.numbering().number(row, turn) : row;
+            return whole == null ? null : shape.check(whole);
+        };
     }
 
     /** Each key of a big load misses the cache, and many misses at once take little longer than one. */
@@ -99,11 +108,15 @@ final class NewRows implements Execution {
         while (!turn.isSpent()) {
             output.catchUp();
             if (inHand == null) {
-                Slice row = next.get();
+                Slice row = unprepared == null ? next.get() : unprepared;
                 if (row == null) {
                     return true;
                 }
-                inHand = check.apply(row);
+                inHand = check.apply(row, turn);
+                unprepared = inHand == null ? row : null;
+                if (inHand == null) {
+                    return false;
+                }
             }
             store.accept(inHand);
             turn.spend(1, inHand.length());

@@ -153,7 +153,8 @@ public final class Statement {
                 RowFinder finder = new RowFinder(delete.table(), delete.where());
                 yield new Compiled(inputs -> new MatchingRows.Delete(inputs, finder), returned);
             }
-            case Write.Truncate _ -> new Compiled(Statement::truncate, null);
+            case Write.Truncate truncate ->
+                new Compiled(truncate.restarts() == null ? Statement::truncate : Statement::restart, null);
         };
     }
 
@@ -184,6 +185,12 @@ public final class Statement {
         inputs.work()
                 .setFence(table.with(
                         TableNotes.NONE.withJoint(Objects.requireNonNullElse(fence.joint(), 0L), Datum.NULL)));
+        return _ -> true;
+    }
+
+    private static Execution restart(Execution.Inputs inputs) {
+        inputs.work().empty();
+        inputs.work().restartNumbers();
         return _ -> true;
     }
 

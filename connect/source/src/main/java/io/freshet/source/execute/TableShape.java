@@ -7,7 +7,6 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
-import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
@@ -28,7 +27,7 @@ final class TableShape {
     TableShape(TableDef definition) {
         this.definition = definition;
         this.primaryKey = KeyEncoder.ofPrimaryKey(definition);
-        this.hasSerialKey = definition.columns().stream().anyMatch(column -> Serial.isDefault(column.defaultValue()));
+        this.hasSerialKey = definition.hasSerialKey();
         this.notNull = new boolean[definition.columns().size()];
         for (int column = 0; column < notNull.length; column++) {
             notNull[column] = definition.columns().get(column).notNull()
@@ -80,6 +79,11 @@ final class TableShape {
     }
 
     SqlError duplicateKey(Slice row) {
+        if (definition.awaitsKey()) {
+            return SqlException.unsupported(
+                            "equal values in the first column of a table that has yet to get its primary key")
+                    .error();
+        }
         String names = definition.primaryKey().stream()
                 .map(column -> definition.columns().get(column).name())
                 .collect(Collectors.joining(", "));

@@ -27,6 +27,7 @@ final class TableWork {
 
     private @Nullable TableDef fence;
     private @Nullable Numbering numbering;
+    private boolean usesNumbers;
     private boolean drops;
     private Overlay overlay = new Overlay(false);
     private TableShape shape;
@@ -134,9 +135,24 @@ final class TableWork {
 
     Numbering numbering() {
         if (numbering == null) {
-            numbering = new Numbering(this);
+            numbering = new Numbering(this, false);
         }
         return numbering;
+    }
+
+    /** Notes that the transaction goes by the table's last serial number, or sets it. A rollback to a savepoint doesn't undo that. */
+    void noteNumbers() {
+        usesNumbers = true;
+    }
+
+    boolean usesNumbers() {
+        return usesNumbers;
+    }
+
+    /** Counts from 1 again. Call it after {@link #empty}, which has noted how to undo both. */
+    void restartNumbers() {
+        numbering = new Numbering(this, true);
+        noteNumbers();
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
@@ -302,6 +318,7 @@ final class TableWork {
         }
         UndoLog.Start start = undoLogs.removeLast().start();
         overlay = start.overlay();
+        numbering = start.numbering();
         loggedRows = start.loggedRows();
         loggedBytes = start.loggedBytes();
         return true;
@@ -309,7 +326,8 @@ final class TableWork {
 
     private UndoLog undoLog() {
         if (undoLogs.isEmpty() || undoLogs.getLast().depth() < depth) {
-            undoLogs.add(new UndoLog(depth, new UndoLog.Start(overlay, overlay.addedRows(), loggedRows, loggedBytes)));
+            undoLogs.add(new UndoLog(
+                    depth, new UndoLog.Start(overlay, overlay.addedRows(), loggedRows, loggedBytes, numbering())));
         }
         return undoLogs.getLast();
     }

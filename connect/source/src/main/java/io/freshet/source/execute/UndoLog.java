@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** What takes one table's overlay back to the start of a stretch of steps. It grows only with that stretch's own writes. */
 final class UndoLog {
     /** The overlay as the stretch found it, and the totals that went with it. */
-    record Start(Overlay overlay, long addedRows, long loggedRows, long loggedBytes) {}
+    record Start(Overlay overlay, long addedRows, long loggedRows, long loggedBytes, Numbering numbering) {}
 
     private final int depth;
     private final Start start;

@@ -4,12 +4,13 @@ import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.LostKey;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LastNumber;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read and written so far. It stays valid only while no other commit touches any of that. */
@@ -107,15 +108,33 @@ public final class Workspace {
         return observed;
     }
 
-    /** Visits the definition of each table that was written, with the last serial number that it got, or 0. */
-    public void forEachWrittenTable(ObjLongConsumer<TableDef> visitor) {
+    /** Visits the definition of each table whose rows or serial numbers the commit changes. */
+    public void forEachWrittenTable(Consumer<TableDef> visitor) {
         for (TableWork work : tables) {
-            if (work.loggedRows() > 0) {
-                visitor.accept(
-                        work.shape().definition(),
-                        work.shape().hasSerialKey() ? work.numbering().last() : 0);
+            if (work.loggedRows() > 0 || work.usesNumbers()) {
+                visitor.accept(work.shape().definition());
             }
         }
+    }
+
+    /** What its commit makes of tables' last serial numbers. */
+    public List<LastNumber> lastNumbers() {
+        List<LastNumber> numbers = new ArrayList<>(0);
+        for (TableWork work : tables) {
+            if (work.usesNumbers()) {
+                numbers.add(new LastNumber(
+                        work.table().id(),
+                        work.numbering().last(),
+                        work.numbering().restarts()));
+            }
+        }
+        return numbers;
+    }
+
+    /** Whether it goes by this table's last serial number, which another commit must then not change. */
+    public boolean usesNumbersOf(long tableId) {
+        TableWork work = find(tableId);
+        return work != null && work.usesNumbers();
     }
 
     /**
@@ -144,13 +163,23 @@ public final class Workspace {
 
     public boolean writes(long tableId) {
         TableWork work = find(tableId);
-        return work != null && work.loggedRows() > 0;
+        return work != null && (work.loggedRows() > 0 || work.usesNumbers());
     }
 
     /** One of its {@link #fences}. */
     public @Nullable TableDef fenceOf(long tableId) {
         TableWork work = find(tableId);
         return work == null ? null : work.fence();
+    }
+
+    /** Whether it restarts the serial numbers of a table whose changes are to be held, which a fence can't hold with them. */
+    public boolean holdsRestart() {
+        for (TableWork work : tables) {
+            if (work.isHeld() && work.numbering().restarts()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether the changes that its fences are to hold are too many for that. */
@@ -207,6 +236,16 @@ public final class Workspace {
     public boolean isTouchedBy(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
         TableWork work = find(tableId);
         return work != null && work.isTouchedBy(key, oldRow, newRow);
+    }
+
+    /** The same, for any of several. */
+    public boolean isTouchedBy(Changes changes) {
+        while (changes.next()) {
+            if (isTouchedBy(changes.tableId(), changes.key(), changes.oldRow(), changes.newRow())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Why the transaction can't go on after such a change. A lone COPY can only have lost a race for a key. */

@@ -1,6 +1,7 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.codec.Since;
 import io.freshet.source.TransactionResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param answeredBelow the writer will never again ask about a request with a lower number
  * @param effects what the request's operations did, or null if that was too big to keep
  * @param known the id that the client knows the transaction by, if it has asked for one
+ * @param restarts the serial numbers that the commit has set back, if any. They are here so that they take effect with it
  */
 public record Receipt(
         long writer,
         long request,
         long answeredBelow,
         @Nullable List<TransactionResult.Effect> effects,
-        @Nullable TransactionId known) {
+        @Nullable TransactionId known,
+        @Since(6) @Nullable List<LastNumber> restarts) {
     private static final int BYTES_PER_RECEIPT = 160;
     private static final int BYTES_PER_EFFECT = 32;
 
     public Receipt withoutEffects() {
-        return new Receipt(writer, request, answeredBelow, null, known);
+        return new Receipt(writer, request, answeredBelow, null, known, restarts);
     }
 
     /** About the size of a receipt that has these effects. */

@@ -7,6 +7,7 @@ import io.freshet.source.TransactionResult;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.Doubt;
+import io.freshet.source.log.LastNumber;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.log.Receipt;
@@ -215,6 +216,10 @@ public final class Database implements MapOwner {
     }
 
     private void addReceipt(Receipts.Issued issued) {
+        List<LastNumber> restarts = issued.receipt().restarts();
+        if (restarts != null) {
+            restarts.forEach(last -> table(last.table()).reserveNumbers(last.number()));
+        }
         if (use == Use.VOTER) {
             receipts.add(issued);
         }

@@ -238,6 +238,12 @@ public final class Table implements MapOwner {
         definition = table;
     }
 
+    void reserveNumbers(long upto) {
+        if (definition != null) {
+            definition = definition.with(definition.notes().reserving(upto));
+        }
+    }
+
     SpillingMap base() {
         return base;
     }

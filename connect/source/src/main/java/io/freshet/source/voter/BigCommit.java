@@ -100,7 +100,7 @@ final class BigCommit {
         } else if (proposed > 0) {
             seal();
         } else {
-            committer.commitNothing(submission, job, Committer.fencesOf(job.workspace()));
+            committer.commitNothing(submission, job);
             onEnded.run();
         }
     }
@@ -137,14 +137,16 @@ final class BigCommit {
 
     private void seal() {
         sealing = true;
-        committer.raiseFences(Committer.fencesOf(job.workspace()), () -> {});
         List<TransactionResult.Effect> effects = job.effects();
-        proposer.seal(
-                new LogEntry.Seal(context.database().firstPiece(), List.of(submission.receipt(effects))),
-                () -> {
-                    context.recentWrites().recordEverything(proposer.head());
-                    onEnded.run();
-                },
-                position -> submission.succeed(effects, position, false));
+        committer.place(
+                submission,
+                job,
+                receipt -> proposer.seal(
+                        new LogEntry.Seal(context.database().firstPiece(), List.of(receipt)),
+                        () -> {
+                            context.recentWrites().recordEverything(proposer.head());
+                            onEnded.run();
+                        },
+                        position -> submission.succeed(effects, position, false)));
     }
 }

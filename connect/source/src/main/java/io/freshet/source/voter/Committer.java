@@ -2,6 +2,7 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
@@ -15,13 +16,17 @@ import io.freshet.source.execute.Job;
 import io.freshet.source.execute.NetChanges;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
+import io.freshet.source.log.LastNumber;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.Receipt;
 import io.freshet.source.state.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Ends jobs: commits those that are small enough for one entry, and answers each as soon as it may be answered. */
@@ -40,8 +45,8 @@ final class Committer {
     interface Guard {
         Guard NONE = (_, _) -> true;
 
-        /** Whether these changes, in the format of {@link Changes}, may be committed now. */
-        boolean allows(Submission submission, RowBuilder changes);
+        /** Whether a commit may go ahead now, which would alter what the workspaces that it {@code touches} have read or written. */
+        boolean allows(Submission submission, Predicate<Workspace> touches);
 
         default boolean allowsFence(TableDef table) {
             return true;
@@ -97,28 +102,58 @@ final class Committer {
     boolean commit(Submission submission, Job job, Guard guard) {
         List<TableDef> fences = fencesOf(job.workspace());
         for (TableDef table : fences) {
-            if (!guard.allowsFence(table) || (isJoint(table) && !guard.allows(submission, heldBy(table)))) {
+            if (!guard.allowsFence(table)) {
                 return false;
             }
         }
         changes.clear();
         append(job.workspace().changes(), changes);
-        if (changes.length() > 0 && !guard.allows(submission, changes)) {
+        List<LastNumber> numbers = job.workspace().lastNumbers();
+        if (!guard.allows(submission, other -> touches(other, fences, numbers))) {
             return false;
         }
         defineTables(job.workspace());
         if (changes.length() == 0) {
-            commitNothing(submission, job, fences);
+            commitNothing(submission, job);
             return true;
         }
-        raiseFences(fences, () -> {});
-        new Changes(changes.data(), 0, changes.length()).forEach(this::write);
-        answerCommitted(submission, job, proposer.append(changes, submission.receipt(job.effects())));
+        place(submission, job, receipt -> {
+            new Changes(changes.data(), 0, changes.length()).forEach(this::write);
+            answerCommitted(submission, job, proposer.append(changes, receipt));
+        });
         return true;
     }
 
+    /** Whether the {@link #changes}, or the rest of their commit, could alter anything that a workspace has read or written. */
+    private boolean touches(Workspace other, List<TableDef> fences, List<LastNumber> numbers) {
+        return other.isTouchedBy(new Changes(changes.data(), 0, changes.length()))
+                || numbers.stream().anyMatch(last -> other.usesNumbersOf(last.table()))
+                || fences.stream()
+                        .filter(Committer::isJoint)
+                        .anyMatch(fence -> other.isTouchedBy(
+                                Changes.of(fence.notes().held().bytes())));
+    }
+
+    /** Logs a commit's fences and serial numbers around the entry that {@code log} gives it, all in this turn. */
+    void place(Submission submission, Job job, Consumer<Receipt> log) {
+        List<LastNumber> numbers = job.workspace().lastNumbers();
+        for (LastNumber last : numbers) {
+            kept.onNumbersUsed(last.table());
+            if (!last.restarted()) {
+                definitions.useNumbers(last.table(), last.number());
+            }
+        }
+        fencesOf(job.workspace()).forEach(definitions::fence);
+        log.accept(submission.receipt(job.effects(), numbers));
+        for (LastNumber last : numbers) {
+            if (last.restarted()) {
+                definitions.restartNumbers(last.table(), last.number());
+            }
+        }
+    }
+
     /** The workspace's fences, each with the changes that it is to hold. */
-    static List<TableDef> fencesOf(Workspace workspace) {
+    private static List<TableDef> fencesOf(Workspace workspace) {
         List<TableDef> fences = workspace.fences();
         fences.replaceAll(fence -> {
             if (!isJoint(fence)) {
@@ -135,13 +170,6 @@ final class Committer {
         while (net.hasMore()) {
             net.nextPage((table, key, oldRow, newRow) -> Changes.append(to, table, key, oldRow, newRow));
         }
-    }
-
-    private static RowBuilder heldBy(TableDef fence) {
-        RowBuilder held = new RowBuilder();
-        Changes.of(fence.notes().held().bytes())
-                .forEach((table, key, oldRow, newRow) -> Changes.append(held, table, key, oldRow, newRow));
-        return held;
     }
 
     private static boolean isJoint(TableDef fence) {
@@ -189,15 +217,17 @@ final class Committer {
         return clearance.check(submission, retry);
     }
 
-    /** Ends a transaction that changed nothing. It needs an entry only if it fences a table, or its fate may be asked for. */
-    void commitNothing(Submission submission, Job job, List<TableDef> fences) {
+    /** Ends a transaction that changed no rows. It needs an entry only for a fence, serial numbers, or a fate that may be asked for. */
+    void commitNothing(Submission submission, Job job) {
         TransactionId known = submission.run().known();
         Runnable answer = () -> answerCommitted(submission, job, TransactionResult.NO_POSITION);
-        if (known == null) {
-            raiseFences(fences, answer);
+        if (known != null) {
+            place(submission, job, receipt -> clearance.log(known, new LogEntry.EmptyCommit(receipt), answer));
+        } else if (job.workspace().fences().isEmpty()
+                && job.workspace().lastNumbers().isEmpty()) {
+            answer.run();
         } else {
-            raiseFences(fences, () -> {});
-            clearance.log(known, new LogEntry.EmptyCommit(submission.receipt(job.effects())), answer);
+            place(submission, job, receipt -> proposer.proposeLast(new LogEntry.EmptyCommit(receipt), answer));
         }
     }
 
@@ -221,24 +251,9 @@ final class Committer {
         return capacity.diskRefusalOf(workspace);
     }
 
-    /** Logs the definitions of the tables that the workspace is the first to write, and uses up its serial numbers. */
+    /** Logs the definitions of the tables that the workspace is the first to write. */
     void defineTables(Workspace workspace) {
-        workspace.forEachWrittenTable((table, lastNumber) -> {
-            learn(table);
-            if (lastNumber > 0) {
-                definitions.useNumbers(table.id(), lastNumber);
-            }
-        });
-    }
-
-    /** Logs a workspace's fences, in the turn in which its commit gets its place, and calls back when they are committed. */
-    void raiseFences(List<TableDef> fences, Runnable then) {
-        for (int i = 0; i < fences.size(); i++) {
-            definitions.fence(fences.get(i), i == fences.size() - 1 ? then : () -> {});
-        }
-        if (fences.isEmpty()) {
-            then.run();
-        }
+        workspace.forEachWrittenTable(this::learn);
     }
 
     private @Nullable SqlError refusalOf(Submission submission, Job job) {
@@ -250,6 +265,11 @@ final class Committer {
     }
 
     private static @Nullable SqlError refusalOfFences(Workspace workspace) {
+        if (workspace.holdsRestart()) {
+            return SqlException.unsupported(
+                            "RESTART IDENTITY of an older table in a transaction that changes the catalog")
+                    .error();
+        }
         return !workspace.holdsTooMuch()
                 ? null
                 : new SqlError(

@@ -74,13 +74,13 @@ final class Definitions {
      * Logs a fence for DDL that starts from this definition, with any rows in its notes. It is logged even if it is up, since
      * that may be uncommitted. DDL that the table has outgrown will be refused by the catalog, so its rows are dropped.
      */
-    void fence(TableDef table, Runnable onCommitted) {
+    void fence(TableDef table) {
         TableDef known = latest(table.id());
         TableNotes notes = notes(table.id());
         if (known == null || known.generation() <= table.fenced().generation()) {
             notes = notes.withJoint(table.notes().joint(), table.notes().held());
         }
-        proposer.proposeLast(merge(table.fenced(), notes), onCommitted);
+        proposer.proposeLast(merge(table.fenced(), notes), () -> {});
     }
 
     /** A new primary goes on after all that was reserved. */
@@ -92,9 +92,20 @@ final class Definitions {
     void useNumbers(long table, long last) {
         lastNumbers.put(table, Math.max(last, lastNumber(table)));
         if (last > notes(table).reserved()) {
-            TableNotes notes = notes(table).reserving(last + Math.min(RESERVED_AHEAD, Long.MAX_VALUE - last));
-            proposer.propose(merge(Check.notNull(logged(table), "a written table's definition"), notes));
+            proposer.propose(reserve(table, last + Math.min(RESERVED_AHEAD, Long.MAX_VALUE - last)));
         }
+    }
+
+    /** Follows a commit that has set a table's numbers back. Whatever is reserved from now on is logged behind that commit. */
+    void restartNumbers(long table, long last) {
+        lastNumbers.put(table, last);
+        proposer.proposeLast(reserve(table, last), () -> {});
+    }
+
+    private LogEntry reserve(long table, long upto) {
+        return merge(
+                Check.notNull(logged(table), "a written table's definition"),
+                notes(table).reserving(upto));
     }
 
     private @Nullable TableDef logged(long table) {

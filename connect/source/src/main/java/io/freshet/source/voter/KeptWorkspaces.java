@@ -2,12 +2,11 @@ package io.freshet.source.voter;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.execute.Job;
 import io.freshet.source.execute.Workspace;
-import io.freshet.source.log.Changes;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
 import java.time.Duration;
@@ -94,18 +93,6 @@ final class KeptWorkspaces {
         spoiled.put(transaction, reason);
     }
 
-    /** Whether a commit of these changes must wait for a transaction that insists. */
-    boolean holdsUp(Submission submission, RowBuilder changes) {
-        return anyInsists(submission, workspace -> {
-            for (Changes each = new Changes(changes.data(), 0, changes.length()); each.next(); ) {
-                if (workspace.isTouchedBy(each.tableId(), each.key(), each.oldRow(), each.newRow())) {
-                    return true;
-                }
-            }
-            return false;
-        });
-    }
-
     /**
      * Whether a commit must wait before it takes the lane, where it can't. Only its tables are known by then. So must one more
      * that insists, or the two would spoil each other.
@@ -132,6 +119,17 @@ final class KeptWorkspaces {
         }
     }
 
+    /** Spoils the workspaces that have counted on from a table's last serial number. */
+    void onNumbersUsed(long tableId) {
+        valid.entrySet().removeIf(kept -> {
+            boolean touched = kept.getValue().usesNumbersOf(tableId);
+            if (touched) {
+                spoil(kept.getKey(), Job.CONFLICT);
+            }
+            return touched;
+        });
+    }
+
     void forget(Predicate<Submission.Owner> which) {
         valid.keySet().removeIf(which);
         spoiled.keySet().removeIf(which);
@@ -141,8 +139,8 @@ final class KeptWorkspaces {
         }
     }
 
-    /** Two that insist and have both begun don't wait for each other. */
-    private boolean anyInsists(Submission other, Predicate<Workspace> test) {
+    /** Whether a request must wait for a transaction that insists, and whose workspace passes the test. Two that insist and have both begun don't wait for each other. */
+    boolean anyInsists(Submission other, Predicate<Workspace> test) {
         if (insisting.isEmpty() || (other.insists() && !other.startsInsisting())) {
             return false;
         }

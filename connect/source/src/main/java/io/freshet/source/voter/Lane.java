@@ -1,14 +1,12 @@
 package io.freshet.source.voter;
 
 import io.freshet.core.SqlError;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.Job;
 import io.freshet.source.execute.Turn;
 import io.freshet.source.execute.Workspace;
-import io.freshet.source.log.Changes;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
@@ -116,21 +114,15 @@ final class Lane implements Committer.Guard {
 
     /** A long read holds nobody up: its answer comes from an image, and its transaction can run again if it goes on. */
     @Override
-    public boolean allows(Submission submission, RowBuilder encoded) {
-        if (kept.holdsUp(submission, encoded)) {
+    public boolean allows(Submission submission, Predicate<Workspace> touches) {
+        if (kept.anyInsists(submission, touches)) {
             return false;
         }
-        if (current == null || current.spoiled) {
+        if (current == null || current.spoiled || !touches.test(current.job.workspace())) {
             return true;
         }
-        Workspace workspace = current.job.workspace();
-        for (Changes changes = new Changes(encoded.data(), 0, encoded.length()); changes.next(); ) {
-            if (workspace.isTouchedBy(changes.tableId(), changes.key(), changes.oldRow(), changes.newRow())) {
-                current.spoiled = current.mayBeSpoiled();
-                return current.spoiled;
-            }
-        }
-        return true;
+        current.spoiled = current.mayBeSpoiled();
+        return current.spoiled;
     }
 
     /** Nothing checks a job again once it has started, so one that commits goes ahead of a fence on any of its tables. */

@@ -5,6 +5,7 @@ import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
 import io.freshet.source.execute.Statement;
+import io.freshet.source.log.LastNumber;
 import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.List;
@@ -73,10 +74,18 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
                 .anyMatch(call -> call.statement().returnsRows() && call.step().expected() == null);
     }
 
-    Receipt receipt(List<TransactionResult.Effect> effects) {
+    Receipt receipt(List<TransactionResult.Effect> effects, List<LastNumber> numbers) {
+        List<LastNumber> restarts = numbers.isEmpty()
+                ? numbers
+                : numbers.stream().filter(LastNumber::restarted).toList();
         boolean small = TransactionResult.rowBytes(effects) <= MAX_RECEIPT_BYTES;
         return new Receipt(
-                session.writer(), run.id(), run.stamp().answeredBelow(), small ? effects : null, run.known());
+                session.writer(),
+                run.id(),
+                run.stamp().answeredBelow(),
+                small ? effects : null,
+                run.known(),
+                restarts.isEmpty() ? null : restarts);
     }
 
     void succeed(List<TransactionResult.Effect> effects, long position, boolean kept) {

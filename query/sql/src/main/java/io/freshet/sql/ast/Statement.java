@@ -73,7 +73,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
             List<Query.Item> returning)
             implements Unbound {}
 
-    record Truncate(List<Name> tables) implements Unbound {}
+    record Truncate(List<Name> tables, boolean restartsIdentity) implements Unbound {}
 
     /** CREATE TABLE, with each PRIMARY KEY that it declares, of which there must be one. */
     record CreateTable(Name name, boolean ifNotExists, List<Column> columns, List<PrimaryKey> primaryKeys)
@@ -103,7 +103,8 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record CreateView(Name name, boolean orReplace, boolean ifNotExists, List<String> columns, Query query, String text)
             implements Unbound {}
 
-    record CreateIndex(@Nullable String name, boolean ifNotExists, Name view, List<IndexDef.Key> keys)
+    record CreateIndex(
+            @Nullable String name, boolean ifNotExists, Name view, List<IndexDef.Key> keys, List<String> included)
             implements Unbound {}
 
     record ExplainView(Name view) implements Unbound {}

@@ -51,6 +51,8 @@ final class IndexBinder {
                     SqlState.TOO_MANY_COLUMNS, "cannot use more than " + MAX_KEYS + " columns in an index");
         }
         create.keys().forEach(key -> check(key.column(), catalog.columnsOf(relation.id())));
+        // An index holds whole rows anyway.
+        create.included().forEach(column -> find(column, catalog.columnsOf(relation.id())));
         String name = create.name() == null ? chooseName(on, create.keys()) : create.name();
         if (create.ifNotExists() && isTaken(on, name)) {
             return DefinitionBinder.skip(tag, "relation \"" + name + "\" already exists");
@@ -59,12 +61,16 @@ final class IndexBinder {
         return definitions.define(tag, List.of(new CatalogChange.CreateIndex(index)), List.of());
     }
 
-    private static void check(String column, List<ColumnDef> columns) {
+    private static ColumnDef find(String column, List<ColumnDef> columns) {
         int place = ColumnDef.indexOf(columns, column);
         if (place < 0) {
             throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + column + "\" does not exist");
         }
-        SqlType type = columns.get(place).type();
+        return columns.get(place);
+    }
+
+    private static void check(String column, List<ColumnDef> columns) {
+        SqlType type = find(column, columns).type();
         if (!type.isComparable()) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT, "data type " + type + " has no order, and cannot be indexed");

@@ -91,7 +91,10 @@ final class InsertBinder {
         Write.Insert plain = new Write.Insert(
                 table, Lists.map(rows, row -> Lists.map(row, inputs::before)), targets.subList(0, width));
         Statement.OnConflict onConflict = insert.onConflict();
-        Write write = onConflict == null
+        if (onConflict != null) {
+            checkTarget(onConflict);
+        }
+        Write write = onConflict == null || table.awaitsKey()
                 ? plain
                 : upsert(
                         plain,
@@ -111,7 +114,6 @@ final class InsertBinder {
 
     private Write upsert(
             Write.Insert plain, Statement.OnConflict clause, Namespace names, RowInputs inputs, boolean perRow) {
-        checkTarget(clause);
         ExpressionBinder expressions =
                 new ExpressionBinder(context, scope.nested(Clause.UPDATE).seeing(names));
         List<Write.Assignment> assignments =
@@ -131,7 +133,7 @@ final class InsertBinder {
     /** The primary key is the only constraint that a row can conflict on. */
     private void checkTarget(Statement.OnConflict clause) {
         String constraint = clause.constraint();
-        if (constraint != null && !constraint.equals(table.keyConstraint())) {
+        if (constraint != null && (table.awaitsKey() || !constraint.equals(table.keyConstraint()))) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
                     "constraint \"" + constraint + "\" for table \"" + table.name() + "\" does not exist");
@@ -146,7 +148,7 @@ final class InsertBinder {
             context.needs.add(new Need(Privilege.SELECT, table.id()));
         }
         Set<Integer> named = Set.copyOf(Lists.map(clause.columns(), name -> Relations.column(table, name)));
-        if (!named.isEmpty() && !named.equals(Set.copyOf(table.primaryKey()))) {
+        if (!named.isEmpty() && (table.awaitsKey() || !named.equals(Set.copyOf(table.primaryKey())))) {
             throw new SqlException(
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "there is no unique or exclusion constraint matching the ON CONFLICT specification");

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -79,7 +80,7 @@ public final class StatementBinder {
             case Statement.Insert insert -> new InsertBinder(context, insert).bind();
             case Statement.Update u -> new ChangeBinder(context, u.with(), u.table(), u.from()).update(u);
             case Statement.Delete d -> new ChangeBinder(context, d.with(), d.table(), d.using()).delete(d);
-            case Statement.Truncate(List<Name> tables) -> truncate(tables);
+            case Statement.Truncate(List<Name> tables, boolean restarts) -> truncate(tables, restarts);
             case Statement.CreateTable create -> new DefinitionBinder(context).createTable(create);
             case Statement.AlterTable alter -> new AlterationBinder(context).bind(alter);
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
@@ -218,12 +219,17 @@ public final class StatementBinder {
                 false);
     }
 
-    private Bound truncate(List<Name> names) {
+    private Bound truncate(List<Name> names, boolean restarts) {
         List<TableDef> tables =
                 names.stream().map(new Relations(context)::table).distinct().toList();
         if (tables.stream().map(TableDef::source).distinct().count() > 1) {
             throw SqlException.unsupported("a transaction that writes to more than one source");
         }
-        return new Bound.Modify(Lists.map(tables, Write.Truncate::new), List.of());
+        if (restarts && ClusterVersion.spoken() < 6 && tables.stream().anyMatch(TableDef::hasSerialKey)) {
+            throw SqlException.unsupported("RESTART IDENTITY before the cluster's version has been raised");
+        }
+        return new Bound.Modify(
+                Lists.map(tables, table -> new Write.Truncate(table, (restarts && table.hasSerialKey()) ? true : null)),
+                List.of());
     }
 }

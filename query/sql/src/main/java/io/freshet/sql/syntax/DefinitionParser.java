@@ -119,14 +119,11 @@ final class DefinitionParser {
             throw unsupportedObject("an index USING");
         }
         List<IndexDef.Key> keys = in.parenthesizedList(this::indexKey);
-        // An index holds whole rows anyway.
-        if (in.accept("include")) {
-            in.parenthesizedList(in::name);
-        }
+        List<String> included = in.accept("include") ? in.parenthesizedList(in::name) : List.of();
         if (in.sees("where")) {
             throw SqlException.unsupported("a partial index");
         }
-        return new Statement.CreateIndex(name, ifNotExists, view, keys);
+        return new Statement.CreateIndex(name, ifNotExists, view, keys, included);
     }
 
     private IndexDef.Key indexKey() {

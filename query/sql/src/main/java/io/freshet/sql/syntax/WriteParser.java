@@ -62,12 +62,13 @@ final class WriteParser {
         in.accept("table");
         in.accept("only");
         List<Name> tables = in.commaList(in::qualifiedName);
-        // With no sequences and no foreign keys, these options change nothing.
-        if (in.acceptAny("restart", "continue")) {
+        boolean restarts = in.accept("restart");
+        if (restarts || in.accept("continue")) {
             in.expect("identity");
         }
+        // No table has a foreign key.
         in.acceptAny("cascade", "restrict");
-        return new Statement.Truncate(tables);
+        return new Statement.Truncate(tables, restarts);
     }
 
     private List<Statement.Assignment> assignments() {

@@ -127,6 +127,7 @@ final class PreparedCommit {
             if (planned == null
                     || !(planned.prepared().statement() instanceof Bound.Modify modify)
                     || modify.writes().size() != 1
+                    || modify.writes().getFirst() instanceof Write.Truncate
                     || !modify.returned().isEmpty()
                     || !planned.prepared().sessionCalls().isEmpty()
                     || planned.prepared().lookups().inlines()

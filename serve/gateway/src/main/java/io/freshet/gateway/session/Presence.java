@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -9,6 +8,7 @@ import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a client that has gone from committing. Its close is seen only after all that it sent before, and much of that may

@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.Dataflow;
@@ -17,8 +19,10 @@ import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Property;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
@@ -50,6 +54,9 @@ final class Writes {
         List<Operation> operations = new ArrayList<>(modify.writes().size());
         for (Write write : modify.writes()) {
             transaction.write(write.table(), command(write));
+            if (write instanceof Write.Truncate(TableDef table, Boolean restarts) && restarts != null) {
+                requireOwner(transaction, table);
+            }
             operations.add(new Operation.Change(write, parameters, bindings.nowMicros()));
         }
         if (modify.returned().isEmpty()) {
@@ -68,6 +75,16 @@ final class Writes {
             job.memory().add(Rows.byteSize(returned(effects)));
             return result(modify, first, count(effects), returned(effects));
         });
+    }
+
+    /** As in PostgreSQL, the privilege to truncate a table doesn't reach its sequence. */
+    private static void requireOwner(Transaction transaction, TableDef table) {
+        Catalog catalog = transaction.catalog();
+        if (!catalog.rights().owns(transaction.user().roleIn(catalog), table.id())) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "must be owner of table " + table.name() + " to restart its serial numbers");
+        }
     }
 
     /** As in PostgreSQL, the tag of a write that returns rows counts those that one Execute has sent. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.sim.Simulation;
 import io.freshet.source.SourceProbe;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -225,6 +226,31 @@ class DdlAndWritesSimulationTest {
 
         assertThat(await(commit).state()).isIn("40001", "57P03");
         assertThat(succeed(one, "SELECT count(*) FROM a.old")).isEqualTo("2");
+    }
+
+    /** The insert is planned without the column, on a gateway that doesn't hear of it. */
+    @Test
+    void aRequiredColumnHasNoNullsWheneverItsGatewayDies() {
+        start(1);
+        List<String> outcomes = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            gateways.run("CREATE TABLE a.t%d (id int PRIMARY KEY)".formatted(step));
+            one = SqlClient.patient(sim, gateways, "gateway-1");
+            succeed(one, "BEGIN; ALTER TABLE a.t%d ADD needed int NOT NULL".formatted(step));
+            sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+            var _ = send(one, "COMMIT");
+            sim.runFor(Duration.ofMillis(step * step / 2));
+            sim.node("gateway-1").restart();
+            boolean isInserted =
+                    two.run("INSERT INTO a.t%d VALUES (1)".formatted(step)).succeeded();
+            sim.network().heal();
+            sim.runFor(Duration.ofSeconds(1));
+
+            String row = gateways.run("SELECT max(to_jsonb(t)::text) FROM a.t%d t".formatted(step));
+            assertThat(row).isEqualTo(isInserted ? "{\"id\": 1}" : null);
+            outcomes.add(row);
+        }
+        assertThat(outcomes).containsNull().contains("{\"id\": 1}");
     }
 
     @Test

@@ -229,6 +229,11 @@ class MigrationRecordsSimulationTest {
         CREATE SCHEMA m1; INSERT INTO a.done (name) SELECT 'n' FROM generate_series(1, 5000)        | 54000
         INSERT INTO a.total (n) SELECT generate_series(1, 40000)                                    | 22003
         INSERT INTO a.done VALUES (NULL)                                                            | 23502
+        CREATE SCHEMA m1; TRUNCATE a.total RESTART IDENTITY                                         | 0A000
+        CREATE INDEX ON a.total (n) INCLUDE (missing)                                               | 42703
+        CREATE TABLE a.k (id int NOT NULL); INSERT INTO a.k VALUES (1), (1) ON CONFLICT DO NOTHING; ALTER TABLE a.k ADD PRIMARY KEY (id) | 0A000
+        CREATE TABLE a.k (id int NOT NULL); INSERT INTO a.k VALUES (1) ON CONFLICT (id) DO NOTHING  | 42P10
+        CREATE TABLE a.k (id int NOT NULL, n int); SELECT n FROM a.k GROUP BY id                    | 42803
         UPDATE a.total SET id = DEFAULT                                                             | 0A000
         ALTER TABLE a.total ADD x serial                                                            | 0A000
         """)
