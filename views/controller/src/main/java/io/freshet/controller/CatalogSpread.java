@@ -1,9 +1,9 @@
 package io.freshet.controller;
 
+import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.InlinedDef;
+import io.freshet.plan.LostRights;
 import io.freshet.plan.Premise;
-import io.freshet.plan.Property;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.runtime.Env;
@@ -11,6 +11,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,10 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. */
+/**
+ * Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. A gateway that is cut
+ * off can't tell a missed REVOKE from a dead controller, and goes on serving. So it is the statement that must not report success.
+ */
 final class CatalogSpread {
     /** A gateway that takes longer is paused or cut off. Its stale plans are still safe, so nobody waits for it until it is heard again. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -31,52 +35,67 @@ final class CatalogSpread {
 
     private final Env env;
     private final Map<Link<?>, Long> seen = new LinkedHashMap<>();
-    private final List<Waiter> waiters = new ArrayList<>();
 
-    CatalogSpread(Env env) {
+    /** By gateway, the oldest version whose rights it may go by. One that has ended lets no role in until it has the latest. */
+    private final Map<String, Long> enforced = new HashMap<>();
+
+    private final List<Waiter> waiters = new ArrayList<>();
+    private Catalog latest;
+
+    /** The last version that took a right away. Any from before this leader's time may have. */
+    private long narrowedAt;
+
+    CatalogSpread(Env env, Catalog catalog) {
         this.env = env;
+        this.latest = catalog;
+        this.narrowedAt = catalog.version();
+    }
+
+    void onChanged(Catalog catalog) {
+        narrowedAt = new LostRights(latest, catalog).areAny() ? catalog.version() : narrowedAt;
+        latest = catalog;
     }
 
     void seen(Link<?> gateway, long version) {
         seen.put(gateway, version);
-        release();
+        onEnforced(gateway.peer(), version);
     }
 
-    /** Calls back once the changes that made this version have spread, with the gateways that the client must be warned of. */
+    /** Calls back once the changes that made this version have spread, with the gateways that may still go by rights which are gone. */
     void await(List<CatalogChange> changes, long version, Consumer<List<String>> then) {
         if (changes.isEmpty()) {
             then.accept(List.of());
-        } else if (takeRights(changes)) {
-            whenEnforced(version, then);
+        } else if (revoke(changes)
+                || (narrowedAt >= version && !changes.stream().allMatch(CatalogSpread::takesNothing))) {
+            whenEverywhere(version, () -> whenEnforced(Math.min(version, narrowedAt), then));
         } else {
             whenEverywhere(version, () -> then.accept(List.of()));
         }
     }
 
-    /** A role that they make has none to lose, and an object no earlier owner. */
-    private static boolean takeRights(List<CatalogChange> changes) {
+    /** These wait even if they change nothing, since they may be a second try. A role that they make has nothing to lose. */
+    private static boolean revoke(List<CatalogChange> changes) {
         Set<Long> made = new HashSet<>();
-        Set<Long> existing = new HashSet<>();
         for (CatalogChange change : changes) {
             if (change instanceof CatalogChange.ChangeRole(RoleChange.Create(RoleDef role))) {
                 made.add(role.id());
-            } else if (change instanceof Premise.AtVersion known) {
-                existing.add(known.object());
-            } else if (change instanceof CatalogChange.DefineInlined(InlinedDef definition)
-                    && existing.contains(definition.id())) {
-                // Its new query may show fewer rows.
-                return true;
-            } else if (madeBy(change) != 0) {
-                made.add(madeBy(change));
-            } else if (change instanceof CatalogChange.SetProperty(Property.Owner owner)
-                    && !made.contains(owner.object())) {
-                return true;
             } else if (change instanceof CatalogChange.ChangeRole(RoleChange other)
                     && !other.loser().stream().allMatch(made::contains)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Such a one need not wait for what others have taken. The stores enforce a replacement, and capture is no client. */
+    private static boolean takesNothing(CatalogChange change) {
+        return change instanceof Premise
+                || change instanceof CatalogChange.CreateTable
+                || change instanceof CatalogChange.CreateView
+                || change instanceof CatalogChange.AlterTable
+                || change instanceof CatalogChange.PassFence
+                || change instanceof CatalogChange.Replacing
+                || change instanceof CatalogChange.FollowTables;
     }
 
     private void whenEverywhere(long version, Runnable then) {
@@ -88,33 +107,31 @@ final class CatalogSpread {
         release();
     }
 
-    /** The id of the object that it makes, or 0. */
-    private static long madeBy(CatalogChange change) {
-        return switch (change) {
-            case CatalogChange.CreateView create -> create.view().relation();
-            case CatalogChange.CreateTable create -> create.table().id();
-            case CatalogChange.CreateSchema create -> create.schema().id();
-            case CatalogChange.DefineInlined define -> define.definition().id();
-            default -> 0;
-        };
-    }
-
     /** Waits for every gateway of the cluster, even one that has no link, and gives the names of those that it gave up on. */
     private void whenEnforced(long version, Consumer<List<String>> then) {
         Waiter waiter = new Waiter(() -> lacking(version).isEmpty(), () -> then.accept(lacking(version)));
         waiters.add(waiter);
-        env.schedule(PATIENCE_FOR_RIGHTS, () -> finish(waiter));
+        env.schedule(PATIENCE_FOR_RIGHTS.minus(PATIENCE), () -> finish(waiter));
+        release();
+        lookForEnded(waiter, version);
+    }
+
+    private void lookForEnded(Waiter waiter, long version) {
+        if (waiters.contains(waiter)) {
+            lacking(version).forEach(gateway -> env.network().ifEnded(gateway, () -> onEnforced(gateway, version)));
+            env.schedule(PATIENCE, () -> lookForEnded(waiter, version));
+        }
+    }
+
+    private void onEnforced(String gateway, long version) {
+        enforced.merge(gateway, version, Math::max);
         release();
     }
 
     private List<String> lacking(long version) {
-        List<String> gateways = new ArrayList<>(env.config().names(Role.GATEWAY));
-        seen.forEach((link, reached) -> {
-            if (reached >= version) {
-                gateways.remove(link.peer());
-            }
-        });
-        return gateways;
+        return env.config().names(Role.GATEWAY).stream()
+                .filter(gateway -> enforced.getOrDefault(gateway, 0L) < version)
+                .toList();
     }
 
     private void release() {

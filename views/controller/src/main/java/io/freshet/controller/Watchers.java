@@ -49,7 +49,7 @@ final class Watchers {
         this.env = env;
         this.log = log;
         this.state = state;
-        this.spread = new CatalogSpread(env);
+        this.spread = new CatalogSpread(env, state.catalog());
         this.finder = finder;
         this.clock = clock;
         this.ticker = env.every(PULSE, () -> broadcast(pulse()));
@@ -69,9 +69,9 @@ final class Watchers {
                     spread.seen(link, version);
                     return;
                 }
-                spread.seen(link, 0);
-                feed = new WatchFeed(
-                        link, hasCatalog((Watch.Start) request) ? null : encodedCatalog(), Watchers.this::awaitTurn);
+                boolean isCurrent = hasCatalog((Watch.Start) request);
+                spread.seen(link, isCurrent ? state.catalog().version() : 0);
+                feed = new WatchFeed(link, isCurrent ? null : encodedCatalog(), Watchers.this::awaitTurn);
                 feeds.add(feed);
                 List.of(new Watch.Members(state.membership()), described, pulse())
                         .forEach(feed::send);
@@ -87,6 +87,7 @@ final class Watchers {
     }
 
     void catalogChanged(CatalogDelta delta) {
+        spread.onChanged(state.catalog());
         broadcast(new Watch.CatalogChanged(delta));
     }
 

@@ -68,7 +68,16 @@ final class SourceChanges {
             case SourceStatement.Drop _ -> {
                 transaction.define(bound.changes());
                 bound.notices().forEach(session::notice);
-                yield session.transactions.commit(job).thenCompose(_ -> tidy(job, () -> servers.remove(source.get())));
+                CompletableFuture<Done> dropped = session.transactions.commit(job);
+                // It may have been dropped though a gateway has yet to hear.
+                yield dropped.handle((_, failure) -> failure != null
+                                && session.cluster
+                                        .catalog()
+                                        .followed(statement.name())
+                                        .isPresent())
+                        .thenCompose(stays -> stays
+                                ? dropped
+                                : tidy(job, () -> servers.remove(source.get())).thenCompose(_ -> dropped));
             }
         };
         return done.thenApply(_ -> new Result.Tag(statement.tag()));

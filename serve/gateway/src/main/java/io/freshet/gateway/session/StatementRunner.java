@@ -171,7 +171,8 @@ final class StatementRunner {
                 new ZoneNotice(session, job, text)
                         .giveFor(define)
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
-                        .thenApply(checked -> writes.define(checked));
+                        .thenApply(checked ->
+                                writes.define(SecondTries.awaiting(checked, session.transactions.current())));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);

@@ -37,12 +37,15 @@ public final class Definitions {
 
     private final Cluster cluster;
 
-    private final Consumer<SqlError> warnings;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final AlteredTables altered;
     private final ReplacedViews replaced;
     private final PreparedViews prepared;
     private final List<Long> droppedViews = new ArrayList<>();
+
+    /** The gateways that may still honour a right which the commit has taken away. */
+    private final List<String> unreached = new ArrayList<>();
+
     private final List<Operation.Fence> fences = new ArrayList<>();
 
     /** The tables whose fences held rows, as the commit has left them. */
@@ -60,8 +63,7 @@ public final class Definitions {
     /** Whether a statement has been bound while {@link #visible} had other transactions' pending definitions. */
     private boolean hasBorrowed;
 
-    Definitions(Cluster cluster, Consumer<SqlError> warnings) {
-        this.warnings = warnings;
+    Definitions(Cluster cluster) {
         this.cluster = cluster;
 
         this.altered = new AlteredTables(cluster);
@@ -317,7 +319,7 @@ public final class Definitions {
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
         }
-        return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id, warnings))
+        return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id, unreached::addAll))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : undo(job))
@@ -337,6 +339,18 @@ public final class Definitions {
     /** Lets go of what was prepared for a commit that has not happened. */
     void close() {
         prepared.withdraw();
+    }
+
+    /** Call it last of all. The commit stands, but its client must not take a right for gone that a gateway still honours. */
+    void requireEnforced() {
+        if (!unreached.isEmpty()) {
+            throw new SqlError(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the transaction was committed, but " + String.join(", ", unreached)
+                                    + " could not be reached, and may still go by the old rights",
+                            "They apply there once it reaches the controller. Stop it to be sure: after a restart it lets no role in until then.")
+                    .toException();
+        }
     }
 
     /** Left to the source, each fence would keep others waiting for seconds. */
@@ -384,17 +398,12 @@ public final class Definitions {
             Job job,
             List<CatalogChange> changes,
             @Nullable TransactionId id,
-            Consumer<SqlError> warnings) {
+            Consumer<List<String>> onUnreached) {
         job.checkpoint();
         CatalogWriter.Commit commit = cluster.catalogWriter().commit(changes, id);
         job.onCancel(commit::cancel);
         return commit.version()
-                .whenComplete((_, _) -> commit.unreached()
-                        .forEach(gateway -> warnings.accept(new SqlError(
-                                SqlState.WARNING,
-                                gateway
-                                        + " could not be reached, and may go by the old rights until it hears from the controller",
-                                "Stop it to be sure. After a restart it lets no role in until it has heard."))))
+                .whenComplete((_, _) -> onUnreached.accept(commit.unreached()))
                 .thenCompose(version -> Futures.attempt(
                                 () -> job.await(cluster.controller().catalogAt(version)))
                         .exceptionally(failure -> {

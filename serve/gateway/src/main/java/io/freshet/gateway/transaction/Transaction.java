@@ -4,7 +4,6 @@ import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -22,7 +21,6 @@ import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
-import io.freshet.gateway.wire.Backend;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Premise;
@@ -46,7 +44,6 @@ public final class Transaction implements ReadScope {
     private final Cluster cluster;
     private final User user;
     private final Settings settings;
-    private final Output output;
     private final SourceWork sources;
     private final ContestedReads contested;
     private final long nowMicros;
@@ -86,7 +83,6 @@ public final class Transaction implements ReadScope {
         this.user = user;
         this.settings = settings;
         this.sources = new SourceWork(cluster, output);
-        this.output = output;
         this.contested = contested;
         this.nowMicros = cluster.env().wallMicros();
         this.readOnly = settings.readOnlyByDefault();
@@ -256,19 +252,13 @@ public final class Transaction implements ReadScope {
             return List.of();
         }
         if (definitions == null) {
-            definitions = new Definitions(cluster, this::warn);
+            definitions = new Definitions(cluster);
         }
         // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);
         List<String> notices = definitions.add(changes);
         definitions.check(written);
         return notices;
-    }
-
-    private void warn(SqlError warning) {
-        if (settings.wantsWarnings()) {
-            Backend.report(output.buffer(), Backend.Severity.WARNING, warning, null);
-        }
     }
 
     public User user() {
@@ -428,6 +418,12 @@ public final class Transaction implements ReadScope {
                 }))
                 .thenCompose(_ ->
                         definitions == null || written.tables().isEmpty() ? Futures.done() : land(job, definitions))
+                .thenApply(done -> {
+                    if (definitions != null) {
+                        definitions.requireEnforced();
+                    }
+                    return done;
+                })
                 .whenComplete((_, failure) -> {
                     if (failure == null && (source != null || definitions != null)) {
                         job.markCommitted();

@@ -66,6 +66,7 @@ final class SqlClient {
     private final SqlGateways gateways;
     private final @Nullable String home;
     private @Nullable Connection connection;
+    private String user = "freshet";
     private int longestMillis = 20_000;
 
     SqlClient(Simulation sim, SqlGateways gateways) {
@@ -86,6 +87,12 @@ final class SqlClient {
     /** Lets it wait this long for an answer. */
     SqlClient waiting(Duration longest) {
         longestMillis = (int) longest.toMillis();
+        return this;
+    }
+
+    /** Has it log in as a role whose password is {@link #PASSWORD}. */
+    SqlClient as(String role) {
+        user = role;
         return this;
     }
 
@@ -158,7 +165,7 @@ final class SqlClient {
 
     private byte[] startup() {
         int timeout = home != null ? 0 : TIMEOUTS_MILLIS[sim.random().nextInt(TIMEOUTS_MILLIS.length)];
-        byte[] fields = ("user\0freshet\0statement_timeout\0" + timeout + "\0\0").getBytes(UTF_8);
+        byte[] fields = ("user\0" + user + "\0statement_timeout\0" + timeout + "\0\0").getBytes(UTF_8);
         return ByteBuffer.allocate(8 + fields.length)
                 .putInt(8 + fields.length)
                 .putInt(PROTOCOL_VERSION)

@@ -1,0 +1,24 @@
+# A cut-off gateway honoured a right that was gone
+
+**Found by** a model reading the journal, where it had been [shown and accepted](cut-off-gateway-lets-a-dropped-role-write.md). `security/cut-off-gateway-honours-a-right-that-is-gone` shows it.
+
+**How it showed.** With a gateway and a source cut off, `REVOKE` succeeded with a warning, and the role went on deleting rows there. `DROP VIEW` succeeded without even the warning.
+
+**Cause.** The controller gave up on a gateway after 5 s and let the statement succeed. Which statements waited at all was a list of kinds of change, which lacked drops and renamings.
+
+**Fix.** The change is committed, and takes effect wherever it can. Its statement succeeds only if every gateway has it or has ended. Otherwise it gives `40003` and names them.
+`LostRights` compares the two catalogs, so a new kind of statement can't be forgotten. A second try changes nothing in the catalog, so whatever is written as a revocation, a drop or a replacement waits for the last version that took anything away.
+
+| Option | Why not |
+| --- | --- |
+| A lease on a gateway's rights | A gateway that is cut off with its source can't tell that from a dead controller. Ordinary roles would stop writing in both cases, which is promised not to happen. |
+| Have sources and stores check rights | The source is cut off too. Plain views, passwords and logins exist only on gateways. |
+| Refuse the statement, and commit nothing, unless every gateway answers | A dead machine would then keep a leaked password valid on all the others. |
+| Wait for as long as it takes | The limit of 5 s is promised, and the statement's client would learn nothing. |
+| Wait for every gateway, even one that is down | A crashed gateway would fail each such statement, though it lets no role in after a restart. So the leader knocks at its port, and takes a refused connection for its end. A closed link would not do, since a cut closes links too. |
+
+**Test.** Three cases of `StaleCatalogSimulationTest`. One takes 14 kinds of narrowing DDL in a random order, and compares what a role sees on both gateways after each success.
+
+**Cost.** While a gateway is paused or cut off, or its machine is silent, such a statement takes 5 s and fails, though it has been committed. That includes dropping or renaming a table or view that an ordinary role could use, so a `dbt run` with grants fails for as long. A cluster with only superusers is not affected. A gateway that has crashed now costs no wait, where it cost 5 s. The leader compares the catalogs at each change.
+
+**Left.** A firewall that answers for a live gateway with a refusal makes it look ended.

@@ -1,0 +1,90 @@
+package io.freshet.plan;
+
+import io.freshet.plan.access.Privilege;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Tells whether a gateway that still has one catalog would let some role do what a later one doesn't. It compares the two, so
+ * it holds for any statement. The first user may do anything under both.
+ */
+public record LostRights(Catalog before, Catalog after) {
+    public boolean areAny() {
+        List<RoleDef> roles = before.roles().all().stream()
+                .filter(role -> role.id() != Roles.FIRST_USER.id())
+                .toList();
+        List<Long> ordinary = roles.stream()
+                .filter(role -> role.id() != Roles.PUBLIC.id() && !role.superuser())
+                .map(RoleDef::id)
+                .toList();
+        return roles.stream().anyMatch(this::loses) || (!ordinary.isEmpty() && changesWhatIsUsedBy(ordinary));
+    }
+
+    private boolean loses(RoleDef was) {
+        RoleDef now = after.roles().find(was.id()).orElse(null);
+        return now == null
+                || (was.login() && !now.login())
+                || (was.superuser() && !now.superuser())
+                || (was.password() != null
+                        && (now.password() == null
+                                || !Arrays.equals(
+                                        was.password().storedKey(),
+                                        now.password().storedKey())))
+                || !now.groups().containsAll(was.groups())
+                || was.grants().entrySet().stream()
+                        .anyMatch(grant -> !now.grants()
+                                        .getOrDefault(grant.getKey(), List.of())
+                                        .containsAll(grant.getValue())
+                                && before.has(grant.getKey()));
+    }
+
+    /** A role that may use a plain view sees whatever that is made of. Any role may call a function. */
+    private boolean changesWhatIsUsedBy(List<Long> roles) {
+        Set<Long> changed = new HashSet<>();
+        Stream.of(
+                        before.tables().stream().map(before::relationOf),
+                        before.views().stream().map(ViewDef::relation),
+                        before.inlined().stream().map(InlinedDef::id),
+                        before.madeSchemas.keySet().stream(),
+                        before.properties(Property.Owner.class).map(Property::object))
+                .flatMap(ids -> ids)
+                .filter(this::isChanged)
+                .forEach(changed::add);
+        for (Deque<Long> left = new ArrayDeque<>(changed); !left.isEmpty(); ) {
+            long object = left.remove();
+            if (before.inlined(object).orElse(null) instanceof InlinedDef.Function
+                    || roles.stream().anyMatch(role -> mayUse(role, object))) {
+                return true;
+            }
+            before.inlined().stream()
+                    .filter(user -> user.query().wording().inlined().anyMatch(id -> id == object))
+                    .map(InlinedDef::id)
+                    .filter(changed::add)
+                    .forEach(left::add);
+        }
+        return false;
+    }
+
+    private boolean mayUse(long role, long object) {
+        return before.rights().mayUse(role, object)
+                || (before.madeSchemas.containsKey(object) && before.rights().allows(role, Privilege.USAGE, object));
+    }
+
+    private boolean isChanged(long object) {
+        return !before.object(object).equals(after.object(object))
+                || before.rights().ownerOf(object) != after.rights().ownerOf(object)
+                || !meaningOf(object, before).equals(meaningOf(object, after));
+    }
+
+    private static Optional<List<Object>> meaningOf(long object, Catalog catalog) {
+        return catalog.inlined(object).map(each -> List.of(each.query().edition(), each.asInvoker()));
+    }
+}
