@@ -23,6 +23,7 @@ public final class Activity {
     private long transactionMicros;
     private volatile AdvisoryLocks.@Nullable Claim awaited;
     private boolean hasSessionLocks;
+    private long lockTries;
     private boolean hasTransactionLocks;
 
     public enum State {
@@ -108,9 +109,15 @@ public final class Activity {
         awaited = claim;
     }
 
-    void noteLock(boolean ofTransaction) {
+    /** Gives the number of this try at a lock. */
+    long noteLock(boolean ofTransaction) {
         hasTransactionLocks |= ofTransaction;
         hasSessionLocks |= !ofTransaction;
+        return ++lockTries;
+    }
+
+    long lockTries() {
+        return lockTries;
     }
 
     /** Whether it may have taken locks of this kind since the last call. */

@@ -1,5 +1,6 @@
 package io.freshet.gateway.activity;
 
+import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Tag;
@@ -26,7 +27,7 @@ public final class AdvisoryLocks {
 
     private final Env env;
     private final Peers peers;
-    private final Map<Key, List<Claim>> held = new LinkedHashMap<>();
+    private final Map<Key, List<Try>> held = new LinkedHashMap<>();
     private final List<Try> trying = new ArrayList<>();
     private int count;
 
@@ -48,7 +49,8 @@ public final class AdvisoryLocks {
         TAKEN
     }
 
-    private record Try(Claim claim, CompletableFuture<Boolean> result) {}
+    /** @param number its place among its session's */
+    private record Try(Claim claim, long number, CompletableFuture<Boolean> result) {}
 
     AdvisoryLocks(Env env, Peers peers) {
         this.env = env;
@@ -57,28 +59,52 @@ public final class AdvisoryLocks {
 
     /** Tells whether the session has got the lock. It fails with 57P03 if a gateway is out of reach, and may be cancelled. */
     public CompletableFuture<Boolean> tryTake(Activity session, Claim claim) {
-        session.noteLock(claim.ofTransaction);
+        long number = session.noteLock(claim.ofTransaction);
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        env.execute(() -> attempt(new Try(claim, result)));
+        env.execute(() -> attempt(new Try(claim, number, result)));
         return result;
     }
 
     /** Undoes one taking of a lock, and tells whether there was one. */
     public CompletableFuture<Boolean> release(Claim claim) {
-        return CompletableFuture.supplyAsync(() -> remove(claim), env);
+        return CompletableFuture.supplyAsync(
+                () -> held.getOrDefault(claim.key, List.of()).stream()
+                        .filter(taken -> taken.claim.equals(claim))
+                        .findFirst()
+                        .map(this::remove)
+                        .isPresent(),
+                env);
     }
 
     /** Releases all of a session's own locks, or all of its transaction's. */
     public void releaseAll(Activity session, boolean ofTransaction) {
         if (session.takeLockNote(ofTransaction)) {
-            env.execute(() -> all().stream()
-                    .filter(claim -> claim.pid == session.pid() && claim.ofTransaction == ofTransaction)
-                    .forEach(this::remove));
+            releaseAfter(0, session, ofTransaction);
         }
     }
 
+    /** Gives what releases the locks that the session's transaction takes from now on. */
+    public Runnable undo(Activity session) {
+        long tries = session.lockTries();
+        return () -> {
+            if (session.lockTries() > tries) {
+                releaseAfter(tries, session, true);
+            }
+        };
+    }
+
+    private void releaseAfter(long tries, Activity session, boolean ofTransaction) {
+        env.execute(() -> held.values().stream()
+                .flatMap(List::stream)
+                .filter(taken -> taken.claim.pid == session.pid()
+                        && taken.claim.ofTransaction == ofTransaction
+                        && taken.number > tries)
+                .toList()
+                .forEach(this::remove));
+    }
+
     List<Claim> all() {
-        return held.values().stream().flatMap(List::stream).toList();
+        return held.values().stream().flatMap(List::stream).map(Try::claim).toList();
     }
 
     /** As another gateway must see it. One that this has yet to hear of would not be asked in turn. */
@@ -96,7 +122,7 @@ public final class AdvisoryLocks {
     }
 
     private Stream<Claim> holdersOf(Claim claim) {
-        return held.getOrDefault(claim.key, List.of()).stream();
+        return held.getOrDefault(claim.key, List.of()).stream().map(Try::claim);
     }
 
     private void attempt(Try attempt) {
@@ -140,20 +166,18 @@ public final class AdvisoryLocks {
         if (standing == Standing.CONTESTED && !attempt.result.isDone()) {
             env.schedule(Duration.ofMillis(env.random().nextInt(1, MOST_BACKOFF_MILLIS)), () -> attempt(attempt));
         } else if (attempt.result.complete(standing == Standing.FREE) && standing == Standing.FREE) {
-            held.computeIfAbsent(attempt.claim.key, _ -> new ArrayList<>()).add(attempt.claim);
+            held.computeIfAbsent(attempt.claim.key, _ -> new ArrayList<>()).add(attempt);
             count++;
         }
     }
 
-    private boolean remove(Claim claim) {
-        List<Claim> holders = held.get(claim.key);
-        if (holders == null || !holders.remove(claim)) {
-            return false;
-        }
+    private Try remove(Try taken) {
+        List<Try> holders = Check.notNull(held.get(taken.claim.key), "the lock's holders");
+        holders.remove(taken);
         if (holders.isEmpty()) {
-            held.remove(claim.key);
+            held.remove(taken.claim.key);
         }
         count--;
-        return true;
+        return taken;
     }
 }

@@ -63,7 +63,12 @@ final class Commands {
                     case Command.Begin begin -> tag(begin(begin));
                     case Command.Rollback rollback -> tag(rollback(rollback.chain()));
                     case Command.Savepoint(String name) ->
-                        tag("SAVEPOINT", () -> transactions.savepoint(name, session.portals.undo()));
+                        tag(
+                                "SAVEPOINT",
+                                () -> transactions.savepoint(
+                                        name,
+                                        session.portals.undo(),
+                                        session.server.directory().locks().undo(session.caller.activity())));
                     case Command.Release(String name) -> tag("RELEASE", () -> transactions.release(name));
                     case Command.RollbackTo(String name) -> tag("ROLLBACK", () -> transactions.rollBackTo(name));
                     case Command.Prepare prepare ->

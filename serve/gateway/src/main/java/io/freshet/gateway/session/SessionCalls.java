@@ -143,10 +143,11 @@ final class SessionCalls {
         }
         return Demands.of(job)
                 .meet(session.caller, job, failure)
-                .map(made -> made.thenCompose(_ -> {
-                    // The call stands, so the transaction can't be run again either.
+                .map(made -> made.thenCompose(outlastsRollback -> {
                     undoSettings = session.settings.rewind();
-                    session.rerun.forget();
+                    if (outlastsRollback) {
+                        session.rerun.forget();
+                    }
                     return Futures.againAfter(job.share());
                 }))
                 .orElseGet(() -> CompletableFuture.failedFuture(failure));

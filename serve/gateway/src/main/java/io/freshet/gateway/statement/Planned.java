@@ -37,6 +37,10 @@ public record Planned(
             Prepared prepared,
             Predicate<ViewDef> stored) {
         Bound.Select select = select(prepared.statement());
+        if (select != null
+                && prepared.sessionCalls().stream().anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND))) {
+            select = ActingCalls.in(select);
+        }
         return new Planned(
                 catalog,
                 zone,

@@ -4,11 +4,15 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.function.HostedCalls;
-import io.freshet.gateway.async.Done;
+import io.freshet.expr.resolve.Resolver;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
+import io.freshet.sql.bound.SystemObjects.SessionFunction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +25,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * so a call's result is at first an error of its own. If that comes out of the query, the call is made, and the query is run again.
  */
 public final class Demands {
+    /** Which of a call's arguments tells it from the statement's others. The handle and the name come before. */
+    private static final int PLACE = 2;
+
     private final Map<Demand, Datum> results = new ConcurrentHashMap<>();
     private final Map<String, Demand> byMessage = new ConcurrentHashMap<>();
     private final AtomicInteger asked = new AtomicInteger();
@@ -32,6 +39,37 @@ public final class Demands {
 
     public static Demands of(Job job) {
         return job.local(Demands.class, Demands::new);
+    }
+
+    /** Whether this is a call on demand that has an effect. */
+    public static boolean acts(Expr expr) {
+        return expr instanceof Expr.Call call
+                && functionOf(call)
+                        .flatMap(name -> SystemFunctions.signature(
+                                "pg_catalog", name, call.arguments().size() - PLACE - 1))
+                        .filter(SessionFunction::acts)
+                        .isPresent();
+    }
+
+    /** Whether it is also one that is not the same when it is made twice. */
+    public static boolean isCounted(Expr expr) {
+        return expr instanceof Expr.Call call
+                && functionOf(call).filter(LockFunctions::isCounted).isPresent();
+    }
+
+    /** The call, made once for each value of a bigint as well. */
+    public static Expr numbered(Expr expr, Expr number, Resolver resolver) {
+        Expr.Call call = (Expr.Call) expr;
+        List<Expr> arguments = new ArrayList<>(call.arguments());
+        long place = ((Expr.Literal) arguments.get(PLACE)).value().word();
+        arguments.set(PLACE, resolver.operator("+", Exprs.int8(place << Integer.SIZE), number));
+        return new Expr.Call(call.name(), arguments, call.type());
+    }
+
+    private static Optional<String> functionOf(Expr.Call call) {
+        return call.name().equals(HostedCalls.NAME) && call.arguments().get(1) instanceof Expr.Literal name
+                ? Optional.of(name.value().text())
+                : Optional.empty();
     }
 
     Datum handle() {
@@ -47,8 +85,8 @@ public final class Demands {
         return new Datum.Failure(new SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message));
     }
 
-    /** Makes the call whose error this is, if it is one's. */
-    public Optional<CompletableFuture<Done>> meet(Caller caller, Job job, Throwable failure) {
+    /** Makes the call whose error this is, if it is one's, and tells whether its effect would outlast a rollback. */
+    public Optional<CompletableFuture<Boolean>> meet(Caller caller, Job job, Throwable failure) {
         Demand demand = Futures.cause(failure) instanceof SqlException error
                 ? byMessage.remove(error.error().message())
                 : null;
@@ -64,7 +102,7 @@ public final class Demands {
         return Optional.of(
                 SystemFunctions.call(caller, job, demand.function, arguments).thenApply(result -> {
                     results.put(demand, result);
-                    return Done.DONE;
+                    return !LockFunctions.endsWithTransaction(demand.function);
                 }));
     }
 }

@@ -64,6 +64,15 @@ final class LockFunctions {
         });
     }
 
+    /** A session holds a lock until it has given it back as often as it took it. */
+    static boolean isCounted(String function) {
+        return function.matches("pg_(try_)?advisory_(un)?lock(_shared)?");
+    }
+
+    static boolean endsWithTransaction(String function) {
+        return function.contains("advisory_xact_lock");
+    }
+
     private static AdvisoryLocks.Claim claim(Caller caller, List<Datum> key, boolean shared, boolean ofTransaction) {
         long first = key.getFirst().word();
         long number = key.size() == 1

@@ -266,15 +266,19 @@ public final class Transactions {
         end(false);
     }
 
-    /** Sets a savepoint. A rollback to it also runs {@code undoSession}. Nothing may be queued. */
-    public void savepoint(String name, Runnable undoSession) {
+    /** Sets a savepoint. A rollback to it also runs {@code undoSession}, and that or an error {@code unlock}. Nothing may be queued. */
+    public void savepoint(String name, Runnable undoSession, Runnable unlock) {
         Savepoints savepoints = savepoints("SAVEPOINT");
         Runnable undoWork = current().undo();
         Runnable undoSettings = settings.undo();
+        Runnable onError = () -> {
+            undoSettings.run();
+            unlock.run();
+        };
         savepoints.add(
-                name, settings.takeNewBytes(), settings.mostBytes(), current().undoModes(), undoSettings, () -> {
+                name, settings.takeNewBytes(), settings.mostBytes(), current().undoModes(), onError, () -> {
                     undoWork.run();
-                    undoSettings.run();
+                    onError.run();
                     undoSession.run();
                 });
     }

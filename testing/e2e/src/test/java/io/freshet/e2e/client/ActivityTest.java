@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -13,9 +14,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions and advisory locks, as they look from the other gateway. */
 class ActivityTest {
+    private static final String LOCKED = "orders.locked_counter";
+
     private final ExecutorService threads = Executors.newCachedThreadPool();
 
     @AfterEach
@@ -138,6 +144,85 @@ class ActivityTest {
                 one.run("COMMIT");
                 assertThat(three.value("SELECT pg_try_advisory_xact_lock(71)")).isEqualTo("t");
             }
+        }
+    }
+
+    /** Each case ends with the keys that the session then holds, each as often as it has taken it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            WITH l AS (SELECT pg_advisory_lock(#, 1)) SELECT k FROM $, l; 1
+            WITH l AS MATERIALIZED (SELECT pg_advisory_lock(#, 1)) SELECT count(*) FROM l a, l b; 1
+            WITH l AS (SELECT pg_advisory_lock(#, 1)) SELECT 1; ''
+            SELECT 1 FROM (SELECT k, pg_advisory_lock(#, k) FROM $) s; 1 2 2 3
+            SELECT count(*) FROM (VALUES (pg_try_advisory_lock(#, 1)), (pg_try_advisory_lock(#, 2))) v; 1 2
+            SELECT 1 WHERE EXISTS (SELECT pg_advisory_lock(#, 1)); ''
+            SELECT pg_advisory_lock(#, k) FROM $; 1 2 2 3
+            SELECT pg_advisory_lock(#, 1) FROM $ WHERE k = 2; 1 1
+            SELECT count(pg_try_advisory_lock(#, k)) FROM $ WHERE k > 1; 2 2 3
+            SELECT k FROM $ WHERE k < 3 AND pg_try_advisory_lock(#, k); 1 2 2
+            SELECT CASE WHEN k = 2 THEN pg_try_advisory_lock(#, k) END FROM $; 2 2
+            SELECT pg_advisory_lock(#, k) FROM $ ORDER BY k DESC LIMIT 2; 2 3
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 1; 1
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k + 6) ORDER BY k DESC LIMIT 1; 8
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) ORDER BY k LIMIT 1 OFFSET 1; 1 2
+            SELECT count(*) FROM (SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) ORDER BY k DESC LIMIT 1) job; 3
+            """)
+    void aQueryTakesEachLockThatItsRowsCallForAndNoOther(String query, String held) throws Exception {
+        String space = Integer.toString(query.hashCode());
+        try (Client one = Client.of(1);
+                Client rival = Client.of(2)) {
+            rival.run("SELECT pg_advisory_lock(" + space + ", 9)");
+            one.run(query.replace("#", space).replace("$", "(VALUES (1), (2), (2), (3)) t (k)"));
+            List<String> keys = new ArrayList<>();
+            for (int key = 1; key < 9; key++) {
+                while (one.value("SELECT pg_advisory_unlock(" + space + ", " + key + ")")
+                        .equals("t")) {
+                    keys.add(Integer.toString(key));
+                }
+            }
+            assertThat(String.join(" ", keys)).isEqualTo(held);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK TO s", "SELECT 1 / 0"})
+    void aTransactionsLockEndsWithItsSavepoint(String end) throws Exception {
+        String locks =
+                "SELECT pg_try_advisory_xact_lock(74, 1), pg_try_advisory_xact_lock(74, 2), pg_try_advisory_xact_lock(74, 3)";
+        try (Client one = Client.of(1);
+                Client two = Client.of(2)) {
+            one.run("BEGIN", "SELECT pg_advisory_xact_lock(74, 1)", "SAVEPOINT s", "SAVEPOINT released");
+            one.run(
+                    "SELECT pg_advisory_xact_lock(74, 1), pg_advisory_xact_lock(74, 2), pg_advisory_lock(74, 3)",
+                    "RELEASE released");
+            assertThat(two.value(locks)).isEqualTo("f|f|f");
+            one.outcome(end);
+            assertThat(two.value(locks)).isEqualTo("f|t|f");
+        }
+    }
+
+    @Test
+    void aQueryStringThatTakesATransactionsLockIsRunAgainAfterAConflict() throws Exception {
+        try (Client client = Client.of(1)) {
+            client.run(
+                    "CREATE TABLE %1$s (id int PRIMARY KEY, n int)".formatted(LOCKED),
+                    "INSERT INTO %s VALUES (1, 0)".formatted(LOCKED));
+            List<Callable<String>> writers = IntStream.range(0, 4)
+                    .<Callable<String>>mapToObj(i -> () -> {
+                        try (Client writer = Client.of(1 + i % 2)) {
+                            for (int round = 0; round < 50; round++) {
+                                writer.run(
+                                        "SELECT pg_advisory_xact_lock(75, %1$d); TABLE %2$s; UPDATE %2$s SET n = n + 1"
+                                                .formatted(i, LOCKED));
+                            }
+                            return "done";
+                        }
+                    })
+                    .toList();
+            for (Future<String> writer : threads.invokeAll(writers)) {
+                writer.get();
+            }
+            assertThat(client.value("SELECT n FROM " + LOCKED)).isEqualTo("200");
         }
     }
 

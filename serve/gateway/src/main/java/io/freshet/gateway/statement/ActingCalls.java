@@ -1,0 +1,201 @@
+package io.freshet.gateway.statement;
+
+import io.freshet.core.SqlException;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.gateway.system.Demands;
+import io.freshet.plan.ColumnUse;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.WindowCall;
+import io.freshet.sql.bound.Bound;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Rewrites a query so that it asks for just those calls with an effect that PostgreSQL would make. A call is made once its
+ * {@linkplain Demands placeholder} reaches the result, and once for equal arguments. Left at that, a column that nobody reads would
+ * take no lock, equal rows would take it once, and a condition under a LIMIT would take every row's.
+ */
+final class ActingCalls {
+    private static final List<WindowCall> ROW_NUMBER = List.of(new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER));
+
+    private final Resolver resolver = new Resolver();
+
+    private ActingCalls() {}
+
+    static Bound.Select in(Bound.Select select) {
+        ActingCalls calls = new ActingCalls();
+        Plan plan = calls.counted(forced(select.plan(), ColumnUse.all(select.plan())));
+        return new Bound.Select(
+                select.columns(),
+                calls.lazily(calls.underLimits(plan), List.of(), select.order(), select.offset(), select.limit()),
+                select.order(),
+                select.offset(),
+                select.limit());
+    }
+
+    /** Has each row depend on its calls, whether or not their columns are read. EXISTS computes none of its query's. */
+    private static Plan forced(Plan node, BitSet read) {
+        if (node instanceof Plan.Join(var kind, Plan left, Plan.Project right, Expr condition)
+                && !kind.keepsRight()
+                && ColumnUse.ofInputs(node, read).getLast().isEmpty()) {
+            return new Plan.Join(
+                    kind, forced(left, ColumnUse.ofInputs(node, read).getFirst()), right, condition);
+        }
+        BitSet unread = new BitSet();
+        List<List<Expr>> rows = switch (node) {
+            case Plan.Project project -> List.of(project.outputs());
+            case Plan.Values values -> values.rows();
+            default -> List.of();
+        };
+        rows.forEach(row -> IntStream.range(0, row.size())
+                .filter(column -> !read.get(column) && acts(row.get(column)))
+                .forEach(unread::set));
+        BitSet needed = (BitSet) read.clone();
+        needed.or(unread);
+        Iterator<BitSet> used = ColumnUse.ofInputs(node, needed).iterator();
+        Plan plan = node.mapInputs(input -> forced(input, used.next()));
+        for (int column : unread.stream().toArray()) {
+            Expr value = columnOf(plan, column);
+            plan = new Plan.Filter(
+                    plan, when(new Expr.IsNull(Exprs.errorOf(value)), Exprs.TRUE, new Expr.IsNull(value)));
+        }
+        return plan;
+    }
+
+    /** Numbers the rows that give a call equal arguments, where it matters how often that is made. A recursion can't be numbered. */
+    private Plan counted(Plan node) {
+        if (node instanceof Plan.Recursive) {
+            return node;
+        }
+        Plan plan = node.mapInputs(this::counted);
+        Set<Expr> calls = new LinkedHashSet<>();
+        var _ = plan.mapInputs(ActingCalls::blank).mapExpressions(expr -> {
+            Exprs.forEach(
+                    expr, part -> Stream.of(part).filter(Demands::isCounted).forEach(calls::add));
+            return expr;
+        });
+        if (calls.isEmpty() || plan.inputs().stream().allMatch(ActingCalls::isOneRow)) {
+            return plan;
+        }
+        if (!(plan instanceof Plan.Project || plan instanceof Plan.Filter || plan instanceof Plan.Aggregate)) {
+            throw SqlException.unsupported(
+                    "a session's advisory lock in the condition of a join, or as an argument of a window or set function,");
+        }
+        Plan input = plan.inputs().getFirst();
+        if (plan instanceof Plan.Filter filter) {
+            // The other conditions may find their rows by a key.
+            List<Expr> conjuncts = Exprs.conjuncts(filter.predicate());
+            input = new Plan.Filter(
+                    input,
+                    Exprs.and(conjuncts.stream().filter(each -> !acts(each)).toList()));
+            plan = new Plan.Filter(
+                    input,
+                    Exprs.and(conjuncts.stream().filter(ActingCalls::acts).toList()));
+        }
+        Map<Expr, Expr> numbered = new HashMap<>();
+        for (Expr call : calls) {
+            input = new Plan.Window(input, Exprs.columns(call).stream().boxed().toList(), List.of(), ROW_NUMBER);
+            numbered.put(
+                    call, Demands.numbered(call, columnOf(input, input.types().size() - 1), resolver));
+        }
+        Plan rows = input;
+        Plan rewritten = plan.mapInputs(ActingCalls::blank)
+                .mapExpressions(expr -> replaced(expr, numbered))
+                .mapInputs(_ -> rows);
+        return plan instanceof Plan.Filter ? new Plan.Project(rewritten, columnsOf(plan)) : rewritten;
+    }
+
+    private static Expr replaced(Expr expr, Map<Expr, Expr> replacements) {
+        return replacements.getOrDefault(expr, expr).mapChildren(child -> replaced(child, replacements));
+    }
+
+    private Plan underLimits(Plan node) {
+        Plan plan = node.mapInputs(this::underLimits);
+        return plan instanceof Plan.TopK top && top.limit() != Plan.TopK.NO_LIMIT
+                ? plan.mapInputs(input ->
+                        lazily(input, top.partition(), top.order(), Exprs.int8(top.offset()), Exprs.int8(top.limit())))
+                : plan;
+    }
+
+    /** The rows that pass a condition or may yet are put in order, and only those that the limit takes depend on it. */
+    private Plan lazily(Plan plan, List<Integer> partition, List<SortKey> order, Expr offset, Expr limit) {
+        List<Expr> outputs = columnsOf(plan);
+        Plan below = plan;
+        while (below instanceof Plan.Project(Plan input, List<Expr> inner)) {
+            outputs =
+                    outputs.stream().map(each -> Exprs.substitute(each, inner)).toList();
+            below = input;
+        }
+        List<Expr> keys = Stream.concat(partition.stream(), order.stream().map(SortKey::column))
+                .map(outputs::get)
+                .toList();
+        if (!(below instanceof Plan.Filter(Plan input, Expr condition))
+                || !acts(condition)
+                || keys.stream().anyMatch(ActingCalls::acts)
+                || (limit instanceof Expr.Literal none && none.value().isNull())) {
+            return plan;
+        }
+        List<Expr> plain =
+                Exprs.conjuncts(condition).stream().filter(each -> !acts(each)).toList();
+        Expr acting = Exprs.and(
+                Exprs.conjuncts(condition).stream().filter(ActingCalls::acts).toList());
+        int width = input.types().size();
+        List<SortKey> ranking = new ArrayList<>();
+        order.forEach(key -> ranking.add(
+                new SortKey(width + partition.size() + ranking.size(), key.descending(), key.nullsFirst())));
+        Plan ranked = new Plan.Window(
+                new Plan.Project(
+                        new Plan.Filter(
+                                new Plan.Filter(input, Exprs.and(plain)),
+                                when(new Expr.IsNull(Exprs.errorOf(acting)), acting, Exprs.TRUE)),
+                        Stream.concat(columnsOf(input).stream(), keys.stream()).toList()),
+                IntStream.range(width, width + partition.size()).boxed().toList(),
+                ranking,
+                ROW_NUMBER);
+        Expr place = resolver.operator(
+                "-",
+                columnOf(ranked, width + keys.size()),
+                new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8));
+        return new Plan.Project(
+                new Plan.Filter(ranked, when(resolver.operator(">", place, limit), Exprs.FALSE, acting)), outputs);
+    }
+
+    private static boolean acts(Expr expr) {
+        return Exprs.anyMatch(expr, Demands::acts);
+    }
+
+    private static boolean isOneRow(Plan plan) {
+        return plan instanceof Plan.Values values && values.rows().size() == 1;
+    }
+
+    /** Stands in for an input, so that only a node's own expressions are visited. */
+    private static Plan blank(Plan input) {
+        return new Plan.Values(input.types(), List.of());
+    }
+
+    private static Expr when(Expr condition, Expr result, Expr otherwise) {
+        return new Expr.Case(List.of(new Expr.When(condition, result)), otherwise, SqlType.BOOLEAN);
+    }
+
+    private static Expr columnOf(Plan plan, int place) {
+        return new Expr.Column(place, plan.types().get(place));
+    }
+
+    private static List<Expr> columnsOf(Plan plan) {
+        return IntStream.range(0, plan.types().size())
+                .mapToObj(place -> columnOf(plan, place))
+                .toList();
+    }
+}
