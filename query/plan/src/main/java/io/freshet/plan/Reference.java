@@ -5,6 +5,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -73,6 +74,28 @@ public record Reference(
         return new Reference(schema, name, relation, columns, sqlName, null);
     }
 
+    /** The same for a query that is not planned again. It keeps no identity that the table lacks, or it would be lost once more. */
+    public Reference reattachedTo(TableDef table, Catalog catalog) {
+        Reference found = reattached().foundIn(table, catalog);
+        return found.with(
+                found.relation,
+                found.columns.stream()
+                        .map(column -> {
+                            int field = found.fieldOf(column, table, catalog);
+                            return field >= 0
+                                            && column.type().scalar().detail() instanceof TypeDetail.Enumeration written
+                                            && table.visibleColumns()
+                                                            .get(field)
+                                                            .type()
+                                                            .scalar()
+                                                            .detail()
+                                                    instanceof TypeDetail.Enumeration now
+                                    ? column.with(written.carriedTo(now, now))
+                                    : column;
+                        })
+                        .toList());
+    }
+
     public boolean isOfView() {
         return schema.equals(Catalog.PUBLIC);
     }
@@ -81,14 +104,23 @@ public record Reference(
         return isOfView() ? name.equals(other.toString()) : schema.equals(other.schema()) && name.equals(other.name());
     }
 
-    /** The table that it meant or, if that is gone, whichever has the name. */
+    /** The table that it meant, or that stands for it in another database. If that is gone, whichever has the name. */
     public Optional<TableDef> tableIn(Catalog catalog) {
-        return catalog.tableOfRelation(relation).or(() -> catalog.table(schema, name));
+        return catalog.tableOfRelation(relation)
+                .or(() -> catalog.followed(schema).stream()
+                        .flatMap(_ -> catalog.tablesOf(schema).stream())
+                        .filter(this::isSucceededBy)
+                        .findFirst())
+                .or(() -> catalog.table(schema, name));
+    }
+
+    private boolean isSucceededBy(TableDef table) {
+        return table.upstream() != null && Objects.equals(table.upstream().namesake(), relation);
     }
 
     /** Which of the table's visible columns one of the query's is, or -1. */
     public int fieldOf(Column column, TableDef table, Catalog catalog) {
-        boolean same = catalog.relationOf(table) == relation;
+        boolean same = catalog.relationOf(table) == relation || isSucceededBy(table);
         List<Long> ids = table.visiblePlaces().stream().map(table::columnId).toList();
         int field = same ? ids.indexOf(column.id()) : -1;
         // Only PostgreSQL can drop a column that a query needs, and put another in its place.

@@ -294,6 +294,8 @@ public final class Replacements {
         requests.add(newRequest(view, batch, null));
         if (view.isPlannedAs(current)) {
             end(request -> request.view.id() == view.id(), null);
+            // It needs no new rows, but its labels may have been renamed.
+            named.update(current.withMeanings(view.meanings()));
         }
     }
 

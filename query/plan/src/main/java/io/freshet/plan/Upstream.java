@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sqlName the original's, with its schema. Earlier releases didn't keep it.
  * @param otherKey the places of the original's primary key, if its rows are known by something else
  * @param original null if its server did not say, or an earlier release defined it
- * @param namesake the identity of an earlier release's table whose name it took, and which it may or may not be
+ * @param namesake the identity of a table of an earlier release or another database, whose name it took, and which it may or may not be
  */
 public record Upstream(
         long relation,

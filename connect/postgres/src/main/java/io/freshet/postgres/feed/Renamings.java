@@ -18,11 +18,15 @@ import java.util.stream.Stream;
  * database has been taken back or made again, and the number has passed to another. Its catalog looks the same either way.
  */
 record Renamings(PostgresSourceDef source, TableDef known, Layout.Table now) {
-    /** Their identities, for a table that this release defined. */
-    Stream<Long> since(Upstream.Original original) {
+    /**
+     * Their identities, for a table that this release defined. In a database that has been taken back they go by their names, so
+     * there only those count whose name another has now.
+     */
+    Stream<Long> since(Upstream.Original original, Past past) {
         List<Integer> places = known.visiblePlaces();
         return find(
                 original.salt(),
+                past == Past.ERASED,
                 number -> original.numbers().contains(number)
                         ? places.get(original.numbers().indexOf(number))
                         : -1);
@@ -32,13 +36,14 @@ record Renamings(PostgresSourceDef source, TableDef known, Layout.Table now) {
     Stream<Long> sinceEarlierRelease() {
         return find(
                 source.resyncs(),
+                false,
                 number -> known.visiblePlaces().stream()
                         .filter(place -> known.columnId(place) == Hashing.combine(known.relation(), number))
                         .findFirst()
                         .orElse(-1));
     }
 
-    private Stream<Long> find(long salt, IntUnaryOperator placeOfNumber) {
+    private Stream<Long> find(long salt, boolean onlyIfTaken, IntUnaryOperator placeOfNumber) {
         return now.columns().stream().flatMap(column -> {
             int place = placeOfNumber.applyAsInt(column.number());
             if (place < 0) {
@@ -46,12 +51,14 @@ record Renamings(PostgresSourceDef source, TableDef known, Layout.Table now) {
             }
             ColumnDef was = known.columns().get(place);
             return Stream.concat(
-                    Stream.of(known.columnId(place)).filter(_ -> !was.name().equals(column.name())),
-                    relabelled(was.type(), column.type(), salt));
+                    Stream.of(known.columnId(place))
+                            .filter(_ -> !was.name().equals(column.name())
+                                    && (!onlyIfTaken || now.column(was.name()).isPresent())),
+                    relabelled(was.type(), column.type(), salt, onlyIfTaken));
         });
     }
 
-    private Stream<Long> relabelled(SqlType was, SqlType type, long salt) {
+    private Stream<Long> relabelled(SqlType was, SqlType type, long salt, boolean onlyIfTaken) {
         if (!(was.scalar().detail() instanceof Enumeration ours
                 && type.scalar().detail() instanceof Enumeration theirs)) {
             return Stream.empty();
@@ -61,7 +68,9 @@ record Renamings(PostgresSourceDef source, TableDef known, Layout.Table now) {
             int place = ours.ids().indexOf(id);
             return Stream.of(id)
                     .filter(_ -> place >= 0
-                            && !ours.labels().get(place).equals(theirs.labels().get(i)));
+                            && !ours.labels().get(place).equals(theirs.labels().get(i))
+                            && (!onlyIfTaken
+                                    || theirs.labels().contains(ours.labels().get(place))));
         });
     }
 }

@@ -42,10 +42,13 @@ public final class Schema {
     private final Map<Long, Known> byOid = new HashMap<>();
     private final Map<String, TableDef> byName = new HashMap<>();
 
+    /** The ids of the known tables that were another database's. Their namesakes take over their columns, but not their identities. */
+    private final Set<Long> foreign = new HashSet<>();
+
     /** The identities that an earlier release gave to several tables. Each of those goes on as its last copy's id. */
     private final Set<Long> shared;
 
-    /** The identities of {@link Renamings} that may be none. No column takes them over. */
+    /** The identities that nothing present is known to have, or known not to. No column takes them over. */
     private final Set<Long> unsure = new HashSet<>();
 
     private @Nullable Long salt;
@@ -84,16 +87,31 @@ public final class Schema {
     /** For a log that has no ledger. The catalog's tables say whether this is still the database that they came from. */
     static Schema byCatalog(
             PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
+        return recognizing(source, known, naming, layout, past, false);
+    }
+
+    /** For whichever server an operator has accepted. It may have been upgraded, which makes it another database with the same oids. */
+    static Schema afterResync(
+            PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
+        return recognizing(source, known, naming, layout, past, true);
+    }
+
+    private static Schema recognizing(
+            PostgresSourceDef source,
+            List<TableDef> known,
+            TableNames naming,
+            Layout layout,
+            Past past,
+            boolean mayBeUpgraded) {
         Layout.Birth any =
                 layout.tables().isEmpty() ? null : layout.tables().getFirst().birth();
         Upstream.Original first = known.isEmpty() ? null : known.getFirst().original();
-        if (any == null
-                || first == null
-                || first.witness() == null
-                || !first.database().equals(any.database())
-                || first.resyncs() != source.resyncs()) {
+        if (known.isEmpty() || known.getFirst().sqlName() == null || (first != null && first.witness() == null)) {
             return byName(source, known, naming, layout)
                     .doubting(new LostSchemas(source, known, layout).renamedColumns());
+        }
+        if (any == null || first == null || !first.database().equals(any.database())) {
+            return elsewhere(source, known, naming, layout, mayBeUpgraded);
         }
         Schema schema = new Schema(source, known, naming, past == Past.ERASED ? newId() : first.salt());
         Map<Long, Long> births = layout.tables().stream()
@@ -105,8 +123,8 @@ public final class Schema {
             if (births.getOrDefault(original.oid(), original.birth()) == original.birth()) {
                 schema.byOid.put(original.oid(), new Known(table, past == Past.ERASED ? null : original.numbers()));
                 layout.table(original.oid())
-                        .filter(_ -> past == Past.UNKNOWN)
-                        .ifPresent(now -> schema.doubting(new Renamings(source, table, now).since(original)));
+                        .filter(_ -> past != Past.KEPT)
+                        .ifPresent(now -> schema.doubting(new Renamings(source, table, now).since(original, past)));
             } else {
                 // The table that has its oid now would get its identity too.
                 schema.salt = newId();
@@ -116,10 +134,32 @@ public final class Schema {
     }
 
     /**
-     * For a server that may have been restored or replaced since these were defined. If a table or column takes over an
+     * For another database, where no table can be shown to be the one that had its name. So each gets a new identity, and has no grant
+     * until it is reattached. Views go by the names, unless those are in doubt.
+     */
+    private static Schema elsewhere(
+            PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, boolean mayBeUpgraded) {
+        Schema schema = new Schema(source, known, naming.withoutOids(), newId());
+        Lookalikes present = new Lookalikes(known, layout, schema.naming.giveTo(layout));
+        for (TableDef table : known) {
+            Optional<Layout.Table> namesake = present.namesakeOf(table);
+            namesake.ifPresent(now -> schema.doubting(present.movedIn(table, now)));
+            schema.byName.put(table.name(), table);
+            if (!mayBeUpgraded
+                    || namesake.filter(now -> naming.gave(table.name(), now.oid()))
+                            .isEmpty()) {
+                schema.foreign.add(table.id());
+                schema.doubting(Stream.of(table.relation()).filter(_ -> present.mayBeRenamed(table)));
+            }
+        }
+        return schema;
+    }
+
+    /**
+     * For a first snapshot, or the tables of an earlier release, which kept no more than their names. If a table or column takes over an
      * identity that its oid or number would not give it, that may be another's, so new ones are made with a new salt.
      */
-    static Schema byName(PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
+    private static Schema byName(PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
         Schema schema = new Schema(source, known, naming.withoutOids(), null);
         Set<String> claimed = naming.claimed();
         known.stream()
@@ -186,7 +226,9 @@ public final class Schema {
                     .map(column -> placeOf(column, known, before))
                     .map(place -> before != null && place >= 0 && isUnsure(before, place) ? -1 : place)
                     .toList();
-            Layout.Table since = before == null ? null : keptSince.apply(table).orElse(null);
+            Layout.Table since = before == null || foreign.contains(before.id())
+                    ? null
+                    : keptSince.apply(table).orElse(null);
             TableDef altered = before == null || since == null ? null : alter(before, name, table, places);
             tables.put(
                     table.oid(),
@@ -207,8 +249,9 @@ public final class Schema {
         List<String> key = table.published().otherKey();
         Long namesake = Optional.ofNullable(
                         lastDefinitionOf(table.published(), table.table().name()))
-                .map(TableDef::upstream)
-                .map(Upstream::namesake)
+                .flatMap(before -> foreign.contains(before.id())
+                        ? Optional.of(before.relation())
+                        : Optional.ofNullable(before.upstream()).map(Upstream::namesake))
                 .or(() -> naming.lostHolderOf(table.table().name()))
                 .filter(relation ->
                         !shared.contains(relation) && relation != table.table().relation())
@@ -297,7 +340,7 @@ public final class Schema {
                 .toList();
         return new TableDef(newId(), source.name(), name, columns, placesOf(table.key(), columns))
                 .with(new Upstream(
-                        before == null ? identityOf(table) : relationOf(before),
+                        before == null || foreign.contains(before.id()) ? identityOf(table) : relationOf(before),
                         ids,
                         0,
                         Upstream.COPYING,

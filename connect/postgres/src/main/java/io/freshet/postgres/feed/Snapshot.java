@@ -44,10 +44,17 @@ final class Snapshot {
         Optional<TableMapping> last = TableMapping.of(log);
         boolean renewed = forgotten
                 || (before != null && last.map(TableMapping::isSuspect).orElse(true));
-        Past past = last.isEmpty()
-                ? continuity.pastOf(catalog.tablesOf(bench.source().name()), control)
-                : Past.KEPT;
+        Past past = last.isPresent() && !isResync()
+                ? Past.KEPT
+                : continuity.pastOf(
+                        last.map(TableMapping::definitions)
+                                .orElseGet(() -> catalog.tablesOf(bench.source().name())),
+                        control);
         Layout earlier = watch.publication().layout();
+        if (!isResync()) {
+            // A promotion may have lost the end of the log, with no commit in it.
+            bench.hastener().pass(after);
+        }
         long position = createSlot();
         checkAhead(position, after);
         pending.outlast(watch.publication().relations());
@@ -76,6 +83,10 @@ final class Snapshot {
                         .toOrigin());
     }
 
+    private boolean isResync() {
+        return before == null || before.resyncs() != bench.source().resyncs();
+    }
+
     private long createSlot() throws SQLException, Stall, InterruptedException {
         try (Session maker = pending.sessions().openForReplication(pending.server(), Duration.ZERO)) {
             bench.confirmForSlot();
@@ -95,9 +106,9 @@ final class Snapshot {
                 .orElseGet(() -> TableNames.of(catalog, source, layout));
         Schema schema = last.isEmpty()
                 ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout, past)
-                : before != null && before.resyncs() == source.resyncs()
-                        ? Schema.byIdentity(source, last.get(), naming)
-                        : Schema.byName(source, last.get().definitions(), naming, layout);
+                : isResync()
+                        ? Schema.afterResync(source, last.get().definitions(), naming, layout, past)
+                        : Schema.byIdentity(source, last.get(), naming);
         if (before == null) {
             schema = schema.restored(catalog.tablesOf(source.name()));
         }

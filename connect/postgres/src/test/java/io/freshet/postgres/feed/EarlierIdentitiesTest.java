@@ -11,6 +11,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.TableDef;
@@ -22,15 +23,20 @@ import io.freshet.plan.access.Roles;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import io.freshet.sql.Sql;
+import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +46,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierIdentitiesTest {
     private static final PostgresSourceDef SOURCE = new PostgresSourceDef(1, "s", List.of(), "p", 0, 0);
     private static final long EVERYONE = Roles.PUBLIC.id();
+
+    /** As a ledger keeps them. */
+    private final Set<Long> lost = new HashSet<>();
 
     private Catalog catalog = Catalog.empty(List.of()).apply(new CatalogChange.CreateSource(SOURCE));
 
@@ -191,8 +200,70 @@ class EarlierIdentitiesTest {
 
         // It has been loaded from a dump.
         restore(born(12, "archived", "two", 3), born(10, "a", "two", 1));
+        assertThat(readBy("v")).isEqualTo("fails");
+        assertThat(granted()).isEmpty();
+
+        reattach();
         assertThat(readBy("v")).isEqualTo("archived");
         assertThat(granted()).containsExactly("archived");
+    }
+
+    /** The backup had {@code t (k, x)} and {@code u (j)}. */
+    @ParameterizedTest
+    @CsvSource({
+        "t k x; u j, t, t",
+        "t k x y; u j i, t, t",
+        "t k old x; u j, t, fails",
+        "t k x; u j; old k x, fails, fails",
+        "t j; u k x, fails, fails",
+        "t k x; u k x, fails, fails"
+    })
+    void inAnotherDatabaseGrantsLapseAndViewsGoOnlyByNamesThatAreBeyondDoubt(String tables, String ofKeys, String ofX) {
+        restore(in("one", 10, "t k x; u j"));
+        run("CREATE MATERIALIZED VIEW of_keys AS SELECT k FROM s.t");
+        run("CREATE MATERIALIZED VIEW of_x AS SELECT x FROM s.t");
+        run("GRANT SELECT ON s.t TO PUBLIC");
+
+        restore(in("two", 10, tables));
+        assertThat(Stream.of("of_keys", "of_x").map(this::readBy)).containsExactly(ofKeys, ofX);
+        assertThat(granted()).isEmpty();
+
+        reattach();
+        assertThat(granted()).containsExactly("t");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"one, 10, old k; t k, old, old", "two, 10, t k; u k, t, t", "two, 20, t k, t,"})
+    void aResyncKeepsGrantsOnlyWithTablesThatItRecognizes(
+            String database, long firstOid, String tables, String read, @Nullable String granted) {
+        restore(in("one", 10, "t k"));
+        run("CREATE MATERIALIZED VIEW v AS TABLE s.t");
+        run("GRANT SELECT ON s.t TO PUBLIC");
+
+        Layout layout = layoutOf(in(database, firstOid, tables));
+        follow(
+                Schema.afterResync(
+                        SOURCE, catalog.tablesOf("s"), TableNames.of(catalog, SOURCE, layout), layout, Past.KEPT),
+                layout);
+
+        assertThat(readBy("v")).isEqualTo(read);
+        assertThat(granted()).isEqualTo(Stream.ofNullable(granted).toList());
+    }
+
+    /** @param tables each one's name and columns, with semicolons between them */
+    private static Layout.Table[] in(String database, long firstOid, String tables) {
+        List<Layout.Table> all = new ArrayList<>();
+        for (String table : tables.split("; ", -1)) {
+            String[] words = table.split(" ", -1);
+            long oid = firstOid + all.size();
+            all.add(published(
+                    new Layout.Birth(database, oid),
+                    oid,
+                    "public",
+                    words[0],
+                    Arrays.copyOfRange(words, 1, words.length)));
+        }
+        return all.toArray(Layout.Table[]::new);
     }
 
     @Test
@@ -207,14 +278,18 @@ class EarlierIdentitiesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"KEPT, 0", "ERASED, 1"})
-    void aColumnIsKnownByItsNumberUnlessItsDatabaseHasBeenTakenBack(Past past, int place) {
+    @CsvSource({"KEPT, 0, t", "ERASED, -1, fails"})
+    void aColumnIsKnownByItsNumberUnlessItsDatabaseHasBeenTakenBack(Past past, int place, String read) {
         Layout.Birth birth = new Layout.Birth("one", 1);
         restore(published(birth, 10, "public", "t", "discount"));
         long identity = catalog.table("s", "t").orElseThrow().columnId(0);
+        run("CREATE MATERIALIZED VIEW v AS SELECT discount FROM s.t");
 
         restore(past, published(birth, 10, "public", "t", "tax", "discount"));
-        assertThat(catalog.table("s", "t").orElseThrow().columnId(place)).isEqualTo(identity);
+        TableDef table = catalog.table("s", "t").orElseThrow();
+        assertThat(List.of(table.columnId(0), table.columnId(1)).indexOf(identity))
+                .isEqualTo(place);
+        assertThat(readBy("v")).isEqualTo(read);
     }
 
     @ParameterizedTest
@@ -250,6 +325,50 @@ class EarlierIdentitiesTest {
         assertThat(Stream.of("v", "casts", "whole").map(this::readBy)).containsOnly(read);
         run("CREATE OR REPLACE MATERIALIZED VIEW whole AS TABLE s.t");
         assertThat(catalog.view("above").orElseThrow().failure() != null).isEqualTo(read.equals("fails"));
+    }
+
+    @Test
+    void reattachingMendsViewsOfLabelsAndPlainViewsForGood() {
+        restore(labelled("paid", "refunded"));
+        run("CREATE MATERIALIZED VIEW v AS SELECT 1 AS one FROM s.t WHERE status = 'refunded'");
+        run("CREATE MATERIALIZED VIEW whole AS TABLE s.t");
+        run("CREATE MATERIALIZED VIEW above AS SELECT 1 AS one FROM whole WHERE status = 'refunded'");
+        run("CREATE VIEW plain AS SELECT 1 AS one FROM s.t WHERE status = 'refunded'");
+        restore(Past.UNKNOWN, labelled("paid", "disputed", "refunded"));
+        assertThat(catalog.views()).allMatch(view -> view.failure() != null);
+
+        reattach();
+        restore(labelled("paid", "disputed", "refunded", "lost"));
+        assertThat(catalog.views()).allMatch(view -> view.failure() == null);
+        run("CREATE MATERIALIZED VIEW of_plain AS TABLE plain");
+    }
+
+    @Test
+    void inAnotherDatabaseAViewGoesByTheLastNamesOfItsTableAndColumn() {
+        restore(in("one", 10, "t k x"));
+        run("CREATE MATERIALIZED VIEW v AS SELECT x FROM s.t");
+        restore(in("one", 10, "old k y x; t x"));
+
+        restore(in("two", 20, "old k y x; t x"));
+        assertThat(ColumnUse.ofScans(catalog.view("v").orElseThrow().plan()).values())
+                .singleElement()
+                .hasToString("{1}");
+        assertThat(readBy("v")).isEqualTo("old");
+    }
+
+    @Test
+    void aViewNotesTheNewNameOfALabelThatItOnlyCasts() {
+        restore(labelled("paid", "refunded"));
+        run("CREATE MATERIALIZED VIEW v AS SELECT 'refunded'::s.status > 'paid'::s.status AS later");
+        long id = catalog.view("v").orElseThrow().id();
+
+        restore(labelled("paid", "returned", "refunded"));
+        assertThat(OutdatedViews.in(catalog, 0)).isNotEmpty();
+        catalog = catalog.apply(Replanner.renew(catalog, List.copyOf(catalog.views()), _ -> {}, Schema::newId).stream()
+                .<CatalogChange>map(CatalogChange.RenewView::new)
+                .toList());
+        assertThat(OutdatedViews.in(catalog, 0)).isEmpty();
+        assertThat(catalog.view("v").orElseThrow().id()).isEqualTo(id);
     }
 
     @Test
@@ -365,11 +484,11 @@ class EarlierIdentitiesTest {
     private void follow(Schema schema, Layout layout) {
         List<Followed> followed = schema.follow(layout, 0, _ -> Optional.empty());
         List<TableDef> tables = followed.stream()
-                .map(table -> table.table().with(table.upstream().witnessed(new Upstream.Witness(1, 1, null))))
+                .map(table ->
+                        table.table().with(table.upstream().copied(0).witnessed(new Upstream.Witness(1, 1, null))))
                 .toList();
-        List<CatalogChange.Replanned> views =
-                Replanner.replan(catalog.withTables("s", tables), "s", schema.lostAmong(followed), Schema::newId);
-        catalog = catalog.apply(new CatalogChange.FollowTables(1, catalog.version(), tables, views));
+        lost.addAll(schema.lostAmong(followed));
+        catalog = catalog.apply(Replanner.follow(catalog, SOURCE, catalog.version(), tables, lost, Schema::newId));
         switchViews();
     }
 

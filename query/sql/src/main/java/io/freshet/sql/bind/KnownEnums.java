@@ -196,7 +196,7 @@ final class KnownEnums {
                 .toList();
     }
 
-    private static boolean isOfCast(Reference reference) {
+    static boolean isOfCast(Reference reference) {
         return reference.schema().equals(OF_CASTS);
     }
 

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -141,8 +142,10 @@ public final class Replanner {
                     .changesTo(catalog.views());
         }
         if (new KnownEnums(catalog).hasChangedCast(first)) {
-            Replanner forCasts = new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds);
-            return forCasts.nextOf(first).plan().equals(first.plan()) ? List.of() : forCasts.changesTo(catalog.views());
+            // Even if the plan is the same, a view must note what its labels are now. Another database has only their
+            // names.
+            return new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds)
+                    .changesTo(catalog.views());
         }
         return replanner.withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
                 .toList();
@@ -184,19 +187,22 @@ public final class Replanner {
 
     /** New definitions of the views that can't tell which of a source's tables they read, over those that have the names now. */
     static List<ViewDef> reattach(Catalog catalog, String source, LongSupplier newIds) {
-        Predicate<Reference> isFound = written -> written.lost() != null
-                && written.schema().equals(source)
-                && written.tableIn(catalog).isPresent();
+        // A cast, or a view that it reads, is lost with the labels of the source's enums.
+        BiPredicate<ViewDef, Reference> isFound = (view, written) -> written.lost() != null
+                && ((written.isOfView() || KnownEnums.isOfCast(written))
+                        ? view.sources().contains(source)
+                        : written.schema().equals(source)
+                                && written.tableIn(catalog).isPresent());
         Replanner replanner = new Replanner(
                 catalog,
                 view -> view.failure() != null
-                        && (view.meanings().stream().anyMatch(isFound)
+                        && (view.meanings().stream().anyMatch(written -> isFound.test(view, written))
                                 || view.words().inlined().findAny().isPresent()),
                 FOR_POSTGRES,
                 _ -> {},
                 newIds);
         replanner.mend = view -> view.withMeanings(
-                Lists.map(view.meanings(), written -> isFound.test(written) ? written.reattached() : written));
+                Lists.map(view.meanings(), written -> isFound.test(view, written) ? written.reattached() : written));
         return Lists.map(replanner.changesTo(catalog.views()), CatalogChange.Replanned::view);
     }
 

@@ -75,10 +75,11 @@ final class SourceBinder {
         List<String> notices = new ArrayList<>();
         for (InlinedDef each : catalog.inlined()) {
             InlinedQuery query = each.query()
-                    .mapReferences(input -> input.schema().equals(statement.name())
-                                    && input.tableIn(catalog).isPresent()
-                            ? input.reattached()
-                            : input);
+                    .mapReferences(input -> input.tableIn(catalog)
+                            .filter(table ->
+                                    input.lost() != null && table.source().equals(statement.name()))
+                            .map(table -> input.reattachedTo(table, catalog))
+                            .orElse(input));
             if (!query.equals(each.query())) {
                 context.readDefinition(each.id(), each.name().toString());
                 changes.add(new CatalogChange.DefineInlined(each.with(each.name(), query)));
