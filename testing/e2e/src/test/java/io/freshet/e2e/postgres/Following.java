@@ -30,8 +30,6 @@ final class Following implements AutoCloseable {
     static final String FILL_LOG =
             "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100)) FROM generate_series(1, 10000)";
 
-    private static final int MOST_TRIES = 3;
-
     final String name;
     final PostgresCluster servers;
     /** Where writes go. */
@@ -85,26 +83,6 @@ final class Following implements AutoCloseable {
             return rows(connection, statements);
         } catch (SQLException e) {
             throw new IllegalStateException(e.getSQLState() + " " + e.getMessage(), e);
-        }
-    }
-
-    /** Runs one definition as clients are told to. It is repeated after 57P03, and after 40003, when it may turn out to be there already. */
-    static void define(Connection connection, String statement) throws SQLException {
-        boolean mayHaveLanded = false;
-        for (int tries = 1; ; tries++) {
-            try {
-                rows(connection, statement);
-                return;
-            } catch (SQLException e) {
-                if (mayHaveLanded && "42P07".equals(e.getSQLState())) {
-                    return;
-                }
-                mayHaveLanded |= "40003".equals(e.getSQLState());
-                if (tries == MOST_TRIES || !String.valueOf(e.getSQLState()).matches("57P03|40003")) {
-                    throw e;
-                }
-                System.out.println("Repeating after " + e.getSQLState() + ": " + statement);
-            }
         }
     }
 

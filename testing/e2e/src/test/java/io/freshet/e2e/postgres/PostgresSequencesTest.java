@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random DDL, writes and outages in PostgreSQL, after which every view must equal its query there, or fail if that query no
- * longer can be asked. Sequences run side by side in rounds that share a source and its outages, so they also test that one
+ * longer can be asked. In between, each frontier of a digest of the table must be a state that PostgreSQL had. Sequences run side by side in rounds that share a source and its outages, so they also test that one
  * table's trouble stays with it. A round's number fixes its statements, its publication and its outages, but not its timing.
  *
  * <p>{@code -Dsequences=N} runs more of them, {@code -Dsequences.first=S} starts at another seed, and {@code
@@ -87,7 +87,7 @@ class PostgresSequencesTest {
         System.out.println("Sequences from " + first * IN_A_ROUND + ": " + tally);
         assertThat(failures).isEmpty();
         assertThat(tally.get("(sequences passed)")).isEqualTo((end - first) * IN_A_ROUND);
-        assertThat(tally).containsKeys("(views equal)", "(views rightly failed)");
+        assertThat(tally).containsKeys("(views equal)", "(frontiers equal)", "(views rightly failed)");
     }
 
     private void play(long round, PostgresCluster servers) throws InterruptedException {
@@ -113,6 +113,10 @@ class PostgresSequencesTest {
             during(Outage.REPLAY_PAUSED, source, setup, () -> each(sequences, RandomSequence::visit));
             each(sequences, RandomSequence::compare);
             inMidSnapshot(source, setup, random, () -> each(sequences, RandomSequence::change));
+            each(sequences, RandomSequence::compare);
+            inMidSnapshot(source, setup, random, () -> each(sequences, RandomSequence::changeKeys));
+            each(sequences, RandomSequence::compare);
+            each(sequences, RandomSequence::changeKeys);
             each(sequences, RandomSequence::compare);
             each(sequences, RandomSequence::close);
             tally.merge("(sequences passed)", sequences.size(), Integer::sum);

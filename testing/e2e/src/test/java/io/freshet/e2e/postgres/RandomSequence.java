@@ -7,7 +7,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,10 @@ final class RandomSequence implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(50);
     /** A table that enters the publication is looked for only once a second. */
     private static final int POLLS = 1200;
+
+    /** Of a table and its key. Any row that is lost, doubled or left over changes it. */
+    private static final String DIGEST =
+            "SELECT count(*) AS n, sum(%2$s) AS keys, sum(%2$s %% 1009 * (%2$s %% 997)) AS mix FROM %1$s";
 
     private final long seed;
     private final SplittableRandom random;
@@ -37,6 +43,14 @@ final class RandomSequence implements AutoCloseable {
     private List<String> undo = List.of();
     /** Of a view that has a row only at a frontier which lacks a visiting member. */
     private @Nullable Subscriber visits;
+
+    /** What {@link #DIGEST} has given after each of PostgreSQL's commits, from the last one that Freshet has shown. */
+    private final Deque<String> states = new ArrayDeque<>();
+
+    /** Of that digest, while its view has an answer. */
+    private @Nullable Subscriber digests;
+
+    private int digestsSeen;
 
     /** @param tally counts what was done and found, by kind */
     RandomSequence(long seed, Following source, RandomTable.Scope scope, Map<String, Integer> tally)
@@ -70,6 +84,7 @@ final class RandomSequence implements AutoCloseable {
             define("CREATE", views.get(i).name, views.get(i).query(source.name, other()));
         }
         define("CREATE", prefix + "top", above(views.getFirst().name));
+        watchDigest();
         if (subject.hasMembers()) {
             define(
                     "CREATE",
@@ -87,21 +102,36 @@ final class RandomSequence implements AutoCloseable {
         undo = List.of();
         for (int left = random.nextInt(1, 5); left > 0; left--) {
             table = UpstreamTable.find(upstream, table.oid(), table.name()).orElseThrow();
-            RandomSteps.Step step =
-                    visits != null && random.nextInt(6) == 0 ? steps.visit(table, other()) : steps.next(table);
-            boolean accepted = true;
-            for (String text :
-                    random.nextBoolean() ? step.statements() : List.of(String.join("; ", step.statements()))) {
-                accepted &= run(text);
-                LockSupport.parkNanos(random.nextInt(3) == 0 ? random.nextLong(POLL.toNanos()) : 0);
-            }
-            run("UPDATE " + other() + " SET note = note || '.' WHERE id = " + random.nextInt(30));
-            tally.merge(accepted ? step.kind() : "(partly refused)", 1, Integer::sum);
-            if (step.reusesName() || !isPublished()) {
-                undo = step.undo();
+            if (!take(visits != null && random.nextInt(6) == 0 ? steps.visit(table, other()) : steps.next(table))) {
                 return;
             }
         }
+    }
+
+    /** Takes a step that changes how rows are told apart. */
+    void changeKeys() throws SQLException {
+        reconnect();
+        undo.forEach(this::run);
+        undo = List.of();
+        if (isPublished()) {
+            take(steps.changeKey(table));
+        }
+    }
+
+    /** Returns whether another may follow before the views are compared. */
+    private boolean take(RandomSteps.Step step) throws SQLException {
+        boolean accepted = true;
+        for (String text : random.nextBoolean() ? step.statements() : List.of(String.join("; ", step.statements()))) {
+            accepted &= run(text);
+            LockSupport.parkNanos(random.nextInt(3) == 0 ? random.nextLong(POLL.toNanos()) : 0);
+        }
+        run("UPDATE " + other() + " SET note = note || '.' WHERE id = " + random.nextInt(30));
+        tally.merge(accepted ? step.kind() : "(partly refused)", 1, Integer::sum);
+        if (step.reusesName() || !isPublished()) {
+            undo = step.undo();
+            return false;
+        }
+        return true;
     }
 
     /** Takes the one step that may leave no trace, if the table can have members. */
@@ -124,6 +154,7 @@ final class RandomSequence implements AutoCloseable {
                 visits = new Subscriber(prefix + "missed");
             }
         }
+        compareEveryFrontier(frontier);
         check(prefix + "calm", Optional.of("SELECT * FROM " + other()));
         for (RandomView view : List.copyOf(views)) {
             Optional<String> query = view.upstreamQuery(upstream, other());
@@ -140,16 +171,63 @@ final class RandomSequence implements AutoCloseable {
                         .isTrue();
             }
         }
+        if (digests == null && isPublished()) {
+            watchDigest();
+        }
+    }
+
+    private void watchDigest() throws SQLException {
+        Following.rows(freshet, "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
+        Following.rows(freshet, "DROP MATERIALIZED VIEW IF EXISTS " + prefix + "digest");
+        define("CREATE", prefix + "digest", DIGEST.formatted(source.name + "." + table.name(), table.key()));
+        check(prefix + "digest", Optional.of(DIGEST.formatted(table.name(), table.key())));
+        states.clear();
+        digestsSeen = 0;
+        digests = new Subscriber(prefix + "digest");
+        noteState();
+    }
+
+    private void noteState() throws SQLException {
+        Optional<UpstreamTable> now = UpstreamTable.find(upstream, table.oid(), table.name());
+        if (now.isPresent()) {
+            states.addAll(Following.rows(
+                    upstream, DIGEST.formatted(now.get().name(), now.get().key())));
+        }
+    }
+
+    /** Each frontier that a subscriber has been shown must be a state that PostgreSQL had, and in their order. */
+    private void compareEveryFrontier(String frontier) throws SQLException {
+        if (digests == null) {
+            return;
+        }
+        List<String> lines = digests.changesUpTo(frontier);
+        for (String line : lines.subList(digestsSeen, lines.size())) {
+            String[] fields = line.split("\\|", 3);
+            if (fields[1].equals("1")) {
+                assertThat(states).as(() -> line + " in " + story()).contains(fields[2]);
+                while (!states.getFirst().equals(fields[2])) {
+                    states.removeFirst();
+                }
+                tally.merge("(frontiers equal)", 1, Integer::sum);
+            }
+        }
+        digestsSeen = lines.size();
+        if (digests.hasEnded()) {
+            digests.close();
+            digests = null;
+        }
     }
 
     @Override
     public void close() throws SQLException {
         try (freshet;
-                Subscriber _ = visits) {
+                Subscriber _ = visits;
+                Subscriber _ = digests) {
             reconnect();
-            Following.define(
+            Following.rows(
                     freshet,
-                    "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$smissed, %1$sv0, %1$sv1 CASCADE".formatted(prefix));
+                    "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$sdigest, %1$smissed, %1$sv0, %1$sv1 CASCADE"
+                            .formatted(prefix));
             for (String name : Following.rows(
                     upstream,
                     "SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p') AND starts_with(relname, '" + prefix
@@ -195,7 +273,7 @@ final class RandomSequence implements AutoCloseable {
         script.add("-- Freshet: " + statement);
         for (int polls = 0; ; polls++) {
             try {
-                Following.define(freshet, statement);
+                Following.rows(freshet, statement);
                 return;
             } catch (SQLException e) {
                 if (!"42P01".equals(e.getSQLState()) || polls == POLLS) {
@@ -216,12 +294,15 @@ final class RandomSequence implements AutoCloseable {
             try {
                 statement.execute(text);
                 script.add(text + ";");
-                return true;
             } catch (SQLException e) {
                 script.add("-- refused (" + e.getSQLState() + "): " + text);
                 statement.execute("ROLLBACK");
                 return false;
             }
+            if (digests != null) {
+                noteState();
+            }
+            return true;
         } catch (SQLException e) {
             throw new AssertionError(story(), e);
         }

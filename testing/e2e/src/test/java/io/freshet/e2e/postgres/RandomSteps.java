@@ -61,6 +61,71 @@ final class RandomSteps {
         };
     }
 
+    /** Each leaves the table with an identity that Freshet can follow. */
+    Step changeKey(UpstreamTable table) {
+        String name = table.name();
+        String key = table.key();
+        String member = shape == Shape.PARTITIONED && !table.members().isEmpty() ? values.pick(table.members()) : name;
+        String unkey = onEachLeaf(name, "REPLICA IDENTITY FULL") + "; " + dropKey(name);
+        String rekey = alter(name, "ADD PRIMARY KEY (" + key + ")");
+        String ownKeys = unkey + "; " + onEachLeaf(name, "ADD PRIMARY KEY (" + key + ")");
+        String index = subject.newName("i");
+        String added = "c" + subject.newNumber();
+        String columns = table.columns().stream().map(Column::name).collect(Collectors.joining(", "));
+        String twice = "INSERT INTO %1$s (%2$s) SELECT %2$s FROM ONLY %3$s WHERE %4$s %% 2 = 0"
+                .formatted(name, columns, member, key);
+        return switch (random.nextInt(shape == Shape.PARTITIONED ? 6 : 4)) {
+            case 0 -> step("keys renumbered", unkey, "UPDATE %1$s SET %2$s = %2$s + 1".formatted(name, key), rekey);
+            case 1 ->
+                step(
+                        "keys taken twice",
+                        unkey,
+                        twice,
+                        "DELETE FROM ONLY %1$s a USING ONLY %1$s b WHERE a.%2$s = b.%2$s AND a.ctid < b.ctid"
+                                .formatted(member, key),
+                        rekey);
+            case 2 ->
+                step(
+                        "other identity for a while",
+                        alter(name, "ADD " + added + " int NOT NULL DEFAULT 1"),
+                        "CREATE UNIQUE INDEX %s ON %s (%s, %s); %s"
+                                .formatted(
+                                        index,
+                                        member,
+                                        key,
+                                        added,
+                                        alter(member, "REPLICA IDENTITY USING INDEX " + index)),
+                        subject.write(table),
+                        alter(member, "REPLICA IDENTITY FULL") + "; DROP INDEX " + index);
+            case 3 ->
+                step(
+                        "key's index made again",
+                        subject.write(table),
+                        "REINDEX TABLE CONCURRENTLY " + name,
+                        subject.write(table));
+            case 4 -> step("members get their own keys", ownKeys, subject.write(table));
+            default ->
+                step(
+                        "member gets another key",
+                        ownKeys,
+                        alter(name, "ADD " + added + " serial") + "; SELECT pg_sleep(0.3)",
+                        dropKey(member) + "; " + alter(member, "ADD PRIMARY KEY (" + added + ")"),
+                        twice);
+        };
+    }
+
+    private static String dropKey(String table) {
+        return "DO $$ BEGIN EXECUTE (SELECT 'ALTER TABLE %1$s DROP CONSTRAINT ' || conname FROM pg_constraint WHERE conrelid = '%1$s'::regclass AND contype = 'p'); END $$"
+                .formatted(table);
+    }
+
+    /** An ordinary table is its own only leaf. */
+    private static String onEachLeaf(String table, String change) {
+        return """
+                DO $$ DECLARE leaf regclass; BEGIN FOR leaf IN SELECT oid FROM pg_class WHERE relkind = 'r' AND coalesce(pg_partition_root(oid), oid) = '%s'::regclass
+                LOOP EXECUTE 'ALTER TABLE ' || leaf || ' %s'; END LOOP; END $$""".formatted(table, change);
+    }
+
     private Step addColumn(UpstreamTable table) {
         String type = values.type();
         String initial = switch (random.nextInt(3)) {
@@ -147,9 +212,7 @@ final class RandomSteps {
 
     private Step changeTable(UpstreamTable table) {
         String name = table.name();
-        String dropKey =
-                "DO $$ BEGIN EXECUTE (SELECT 'ALTER TABLE %1$s DROP CONSTRAINT ' || conname FROM pg_constraint WHERE conrelid = '%1$s'::regclass AND contype = 'p'); END $$"
-                        .formatted(name);
+        String dropKey = dropKey(name);
         List<String> absence = subject.absence(table);
         return switch (random.nextInt(14)) {
             case 0 -> step("truncate", subject.write(table), "TRUNCATE " + name, subject.write(table));
