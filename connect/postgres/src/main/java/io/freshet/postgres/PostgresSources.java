@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements about a source do on its servers. */
@@ -102,6 +103,11 @@ public final class PostgresSources implements SourceAdmin {
     @Override
     public void setHold(PostgresSourceDef source, @Nullable String owner, boolean installed) {
         PostgresSourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
+        if (owner != null && !isAmong(server, source.servers())) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the URL after USING leads to another database than that of source \"" + source.name() + "\"");
+        }
         Hold hold = Hold.of(source, config);
         try {
             on(server, TIMEOUT, session -> {
@@ -171,6 +177,15 @@ public final class PostgresSources implements SourceAdmin {
         return session.one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1));
     }
 
+    /** A server may have several addresses, and one that doesn't answer may be any. */
+    private boolean isAmong(PostgresSourceDef.Server server, List<PostgresSourceDef.Server> listed) {
+        Optional<Long> run = runOf(server);
+        return listed.stream()
+                .filter(other -> other.database().equals(server.database()))
+                .map(this::runOf)
+                .anyMatch(other -> run.isEmpty() || other.isEmpty() || other.equals(run));
+    }
+
     /** When the server was started, if it answers. */
     private Optional<Long> runOf(PostgresSourceDef.Server server) {
         try (Sessions sessions = new Sessions(config)) {
@@ -218,20 +233,22 @@ public final class PostgresSources implements SourceAdmin {
             slot.drop(session);
         };
         List<String> left = new ArrayList<>();
+        AtomicBoolean metPrimary = new AtomicBoolean();
+        Work unhold = session -> {
+            if (isPrimary(session)) {
+                metPrimary.set(true);
+                if (session.one("SELECT " + hold.hasTraces(), row -> row.getBoolean(1))) {
+                    hold.remove(session);
+                }
+            }
+        };
         for (PostgresSourceDef.Server server : servers) {
             if (tryOn(server, vacate, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {
-                tryOn(
-                        server,
-                        session -> {
-                            if (session.one(
-                                    "SELECT NOT pg_is_in_recovery() AND " + hold.hasTraces(),
-                                    row -> row.getBoolean(1))) {
-                                hold.remove(session);
-                            }
-                        },
-                        hold.removal(),
-                        left);
+                tryOn(server, unhold, hold.removal(), left);
             }
+        }
+        if (withHold && !metPrimary.get()) {
+            left.add("no primary could be asked whether it has the hold: run " + hold.removal() + " there");
         }
         return left;
     }

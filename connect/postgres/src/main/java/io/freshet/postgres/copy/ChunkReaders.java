@@ -6,6 +6,7 @@ import io.freshet.connect.api.Part;
 import io.freshet.core.Check;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Sessions;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,7 +35,7 @@ public final class ChunkReaders implements AutoCloseable {
     private final PostgresSourceDef.Server server;
     private final Consumer<Observation.Answer> answers;
     private final Executor parsers;
-    private final Writers writers = new Writers();
+    private final Writers writers;
 
     @SuppressWarnings("ThreadLocalUsage") // Its threads end with it.
     private final ThreadLocal<ChunkSession> own = new ThreadLocal<>();
@@ -53,6 +54,7 @@ public final class ChunkReaders implements AutoCloseable {
         this.sessions = sessions;
         this.server = server;
         this.answers = answers;
+        this.writers = new Writers(sessions, server);
         ThreadFactory plain = Thread.ofPlatform()
                 .daemon()
                 .name(Thread.currentThread().getName() + "-copy-", 1)
@@ -77,6 +79,16 @@ public final class ChunkReaders implements AutoCloseable {
                     chunk.pin() == 0 ? pool : Check.notNull(pinned.get(chunk.pin()), "the pin"),
                     chunk.request(),
                     session -> session.read(chunk, table));
+        }
+    }
+
+    /** Takes note of the partitions that have joined their tables between two descriptions, the first of which holds up to a position. */
+    public void noteJoined(Layout before, Layout now, long after) {
+        for (Layout.Table table : now.tables()) {
+            before.table(table.oid())
+                    .ifPresent(was -> table.leaves().stream()
+                            .filter(leaf -> was.leaf(leaf.oid()).isEmpty())
+                            .forEach(leaf -> writers.noteJoined(leaf.oid(), after)));
         }
     }
 

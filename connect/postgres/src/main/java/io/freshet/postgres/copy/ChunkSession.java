@@ -41,6 +41,15 @@ final class ChunkSession implements AutoCloseable {
 
     private static final String AFTER_PINNED = "ROLLBACK TO chunk; RELEASE chunk";
     private static final String LOCK_NOT_AVAILABLE = "55P03";
+    private static final String CANCELED = "57014";
+
+    /**
+     * Chunks grow over pages that cost nothing, such as dead ones, and the next may be far dearer. So the server ends one that
+     * takes this long, unless it is too small to be made quicker.
+     */
+    private static final Duration LONGEST_READ = Duration.ofSeconds(2);
+
+    private static final int FEW_ADDRESSES = 16 << 10;
 
     /** A row's header and its line pointer take this much of a page. */
     private static final int LEAST_TUPLE_BYTES = 28;
@@ -117,10 +126,14 @@ final class ChunkSession implements AutoCloseable {
         try {
             answer = copy(chunk, table);
         } catch (SQLException e) {
-            if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+            if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+                answer = busy(chunk.request());
+            } else if (CANCELED.equals(e.getSQLState()) && mayBeSmaller(chunk)) {
+                answer = new Observation.Refused(
+                        chunk.request(), Observation.Refused.Cause.TOO_BIG, "it takes too long");
+            } else {
                 throw e;
             }
-            answer = busy(chunk.request());
         }
         if (pinned) {
             session.execute(AFTER_PINNED);
@@ -138,7 +151,7 @@ final class ChunkSession implements AutoCloseable {
         long addresses = 0;
         for (long oid : chunk.rows() instanceof Chunk.Range range ? List.of(range.segment()) : leavesOf(chunk.part())) {
             Layout.Leaf leaf = table.published().leaf(oid).orElseThrow(ChunkSession::gone);
-            Located found = locate(table, leaf);
+            Located found = locate(table, leaf, mayBeSmaller(chunk) ? LONGEST_READ : Duration.ZERO);
             List<String> key = table.keyOf(oid);
             String condition = found.filter() + " AND "
                     + switch (chunk.rows()) {
@@ -177,11 +190,19 @@ final class ChunkSession implements AutoCloseable {
         return new Observation.Read(chunk.request(), rows.blocks(), end.read(session), addresses);
     }
 
-    private Located locate(Followed table, Layout.Leaf leaf) throws SQLException {
+    private static boolean mayBeSmaller(Chunk chunk) {
+        return chunk.rows() instanceof Chunk.Range range && range.to() - range.from() > FEW_ADDRESSES;
+    }
+
+    /** Also gives the session's later statements a limit, to spare a round trip. */
+    private Located locate(Followed table, Layout.Leaf leaf, Duration limit) throws SQLException {
         return session
                 .all(
-                        LEAF.formatted(
-                                leaf.oid(), leaf.filter(), table.published().oid()),
+                        "SET statement_timeout = " + limit.toMillis() + "; "
+                                + LEAF.formatted(
+                                        leaf.oid(),
+                                        leaf.filter(),
+                                        table.published().oid()),
                         row -> new Located(
                                 row.getString(1), row.getLong(2), row.getInt(3), row.getString(4), row.getString(5)))
                 .stream()

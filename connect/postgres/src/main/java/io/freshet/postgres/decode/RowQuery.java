@@ -31,14 +31,16 @@ public record RowQuery(Session session, String from, long oid) {
                 ELSE ('another table has taken the name ' || (SELECT '') || pg_typeof(CASE WHEN false THEN t.* END))::boolean END)
             TO STDOUT%5$s""";
 
-    /** An extension's operator is not on the search path, and no other would find a row by its index. */
+    /** An extension's operator is not on the search path, and no other would find a row by its index. A domain has its base type's. */
     private static final String COLUMNS = """
             SELECT attnum, attname, coalesce((
                 SELECT 'OPERATOR(' || oprnamespace::regnamespace || '.' || oprname || ')'
                 FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod
                   JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
                   JOIN pg_operator o ON o.oid = amopopr
-                WHERE opcintype = atttypid AND opcdefault AND amname = 'btree' AND amopstrategy = 3
+                WHERE opcintype IN (WITH RECURSIVE bases(type) AS (
+                    SELECT atttypid UNION SELECT typbasetype FROM pg_type JOIN bases ON oid = type) TABLE bases)
+                  AND opcdefault AND amname = 'btree' AND amopstrategy = 3
                   AND has_schema_privilege(oprnamespace, 'USAGE')), '=')
             FROM pg_attribute WHERE attrelid = %d AND attnum > 0""";
 

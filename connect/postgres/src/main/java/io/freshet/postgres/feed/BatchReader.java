@@ -7,6 +7,7 @@ import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Timeline;
 import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
@@ -58,6 +59,7 @@ final class BatchReader {
     private final Describer tables;
     private final Continuity continuity;
     private final ChangeStream stream;
+    private final ChunkReaders chunks;
     private final ServerChoice choice;
     private long handedOver;
     private long witnessed;
@@ -73,7 +75,9 @@ final class BatchReader {
             CatalogWatch watch,
             Describer tables,
             Continuity continuity,
-            ChangeStream stream) {
+            ChangeStream stream,
+            ChunkReaders chunks) {
+        this.chunks = chunks;
         this.bench = bench;
         this.server = pending.server();
         this.control = pending.control();
@@ -227,6 +231,9 @@ final class BatchReader {
         }
         // The decoder waits for a look at each stranger that is newer than its description.
         if (strangers || !doubts.isEmpty() || !visited.isEmpty() || !tables.agreesWith(layout)) {
+            if (begun) {
+                chunks.noteJoined(tables.ledger().layout(), layout, handedOver);
+            }
             tables.follow(layout, doubts, handedOver);
             tables.noteAltered(visited);
         }

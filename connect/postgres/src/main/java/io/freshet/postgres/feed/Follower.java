@@ -157,7 +157,7 @@ final class Follower implements AutoCloseable {
                 LOG.info("Decoding source {} from {}, after position {}", source.name(), server, log.head());
                 tables.see(tables.origin().readFrom(control.startedAt(), log.head()));
                 changes.startConfirming();
-                yield new BatchReader(bench, pending, watch, tables, continuity, changes);
+                yield new BatchReader(bench, pending, watch, tables, continuity, changes, chunks);
             }
         };
     }

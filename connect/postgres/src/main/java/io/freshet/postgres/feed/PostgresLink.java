@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Watches a source's servers and keeps their slots, for one leadership. */
 public final class PostgresLink implements Connector.Link {
@@ -116,7 +117,19 @@ public final class PostgresLink implements Connector.Link {
                         .mapToLong(Slot.State::keptBytes)
                         .max()
                         .orElse(0),
-                bench.activity().leftOut);
+                bench.activity().leftOut,
+                sharedBy(primary));
+    }
+
+    /** A restore keeps its timeline, and doesn't say from where. */
+    private long sharedBy(@Nullable Sighting primary) {
+        Standing log = bench.log();
+        Provenance origin = Provenance.of(log);
+        if (primary == null || origin == null || origin.timeline().isAfter(primary.timeline())) {
+            return Long.MAX_VALUE;
+        }
+        long shared = primary.history().shares(origin.history());
+        return shared == Long.MAX_VALUE && log.stop() != null && !origin.hasSeen(primary.startedAt()) ? 0 : shared;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.PostgresSourceDef;
@@ -61,7 +62,7 @@ final class SpareSlots {
                         .filter(run -> origin != null && origin.hasSeen(run.startedAt()))
                         .orElse(null);
                 try {
-                    if (seen.slot() != null && isStopped(now)) {
+                    if (seen.slot() != null && isOfNoUse(seen, now)) {
                         giveUp(seen);
                     } else if (read != null && !read.equals(seen) && mayTouch(survey, seen, now.head())) {
                         keep(seen, read, now.head(), round % PERIODS_BETWEEN_ADVANCES == 0);
@@ -91,10 +92,13 @@ final class SpareSlots {
                 : logged != null && !seen.timeline().isAfter(logged.timeline());
     }
 
-    private boolean isStopped(Standing log) {
-        return log.stop() != null
-                && log.origin() != null
-                && log.origin().resyncs() == bench.source().resyncs();
+    /** An upgrade of the server makes another cluster of it, and brings the slot along. */
+    private boolean isOfNoUse(Sighting seen, Standing log) {
+        Origin origin = log.origin();
+        return origin != null
+                && origin.resyncs() == bench.source().resyncs()
+                && (log.stop() != null
+                        || seen.timeline().systemId() != origin.timeline().systemId());
     }
 
     /** Only a new snapshot can go on, and that makes its own slot. Whoever leads after a RESYNC ends this session. */

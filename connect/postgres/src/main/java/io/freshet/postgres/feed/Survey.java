@@ -74,7 +74,11 @@ record Survey(
         if (kept < log.head()) {
             return new Choice(forSnapshot(), "a failover took the server's log back, though no commit was lost");
         }
-        Sighting best = withSlot(log.head()).findFirst().orElse(null);
+        // A snapshot from a standby is better than a stop at a primary that may not be read.
+        Sighting best = withSlot(log.head())
+                .filter(seen -> mayBeRead(seen) || candidates().noneMatch(Sighting::standby))
+                .findFirst()
+                .orElse(null);
         long known = Math.max(log.head(), Math.min(origin.describedAt(), kept));
         if (best != null) {
             return new Choice(
@@ -161,8 +165,12 @@ record Survey(
         return seen;
     }
 
+    private static boolean mayBeRead(Sighting seen) {
+        return seen.standby() || !seen.takesAnyStandby();
+    }
+
     private static Sighting allowed(Sighting seen) throws Stall {
-        if (!seen.standby() && seen.takesAnyStandby()) {
+        if (!mayBeRead(seen)) {
             throw Stall.stopped(
                     seen
                             + " would take Freshet for a synchronous standby: replace the * in its synchronous_standby_names with names");

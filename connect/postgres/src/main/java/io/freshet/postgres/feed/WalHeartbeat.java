@@ -20,6 +20,11 @@ final class WalHeartbeat {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(300);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final int MESSAGE_BYTES = 1 << 20;
+
+    /** More than this may not fit on the server's disk, so it is left to an operator. */
+    private static final long MOST_FILLING_BYTES = 1L << 30;
+
     private static final String MAY_ASK = "SELECT has_function_privilege('pg_log_standby_snapshot()', 'EXECUTE')";
 
     interface Creation {
@@ -59,6 +64,19 @@ final class WalHeartbeat {
                 rest(FIRST_PAUSE.multipliedBy(10));
                 nudging.release();
             });
+        }
+    }
+
+    /** Fills the primary's log until it has passed a position, unless that is far off. */
+    void pass(long position) throws SQLException {
+        Sighting primary = servers.within(TIMEOUT).primary();
+        if (primary == null || primary.position() > position || position - primary.position() > MOST_FILLING_BYTES) {
+            return;
+        }
+        try (Session session = sessions.open(primary.server(), TIMEOUT)) {
+            for (long left; (left = position - session.position()) >= 0; ) {
+                session.execute(Slot.writingToLog(Math.min(left, MESSAGE_BYTES)));
+            }
         }
     }
 

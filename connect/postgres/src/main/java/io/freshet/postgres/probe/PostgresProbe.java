@@ -137,7 +137,9 @@ public final class PostgresProbe implements SourceProbe {
             return null;
         }
         return hasHold()
-                ? "a slow commit or a prepared transaction in " + source + " keeps its hold from working"
+                ? "a slow commit or a prepared transaction in " + source
+                        + " keeps its hold from working, unless a table has been added since: then run ALTER SOURCE "
+                        + source + " INSTALL HOLD again"
                 : "run ALTER SOURCE " + source + " INSTALL HOLD";
     }
 

@@ -7,6 +7,7 @@ import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class Sessions implements AutoCloseable {
     private final ClusterConfig config;
     private final @Nullable LeaderMark mark;
     private final Set<Session> open = ConcurrentHashMap.newKeySet();
+    private final Map<PostgresSourceDef.Server, String> currencies = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public Sessions(ClusterConfig config) {
@@ -134,6 +136,18 @@ public final class Sessions implements AutoCloseable {
         }
     }
 
+    /** One session finds out how money is written, and others read it. So a later setting must wait until they are all opened anew. */
+    private void pinCurrency(PostgresSourceDef.Server server, Session session) throws SQLException {
+        String known = currencies.get(server);
+        currencies.putIfAbsent(
+                server,
+                session.one(
+                        "SELECT set_config('lc_monetary', "
+                                + (known == null ? "current_setting('lc_monetary')" : Session.literal(known))
+                                + ", false)",
+                        row -> row.getString(1)));
+    }
+
     private Connection connect(PostgresSourceDef.Server server, Duration timeout, Properties properties)
             throws SQLException {
         properties.putAll(Urls.properties(server, config));
@@ -160,6 +174,7 @@ public final class Sessions implements AutoCloseable {
                 session.close();
             }
             configure(session);
+            pinCurrency(server, session);
             if (mark != null) {
                 mark.putOn(session);
             }

@@ -14,8 +14,7 @@ public record Slot(String name) {
      * Flushes the primary's log, which a commit does only if its transaction has written. It writes a message and rolls that
      * back, so it touches no table, and no consumer of messages is sent one.
      */
-    public static final String FLUSH_LOG =
-            "BEGIN; SAVEPOINT unsent; SELECT pg_logical_emit_message(true, 'freshet', ''); ROLLBACK TO unsent; COMMIT";
+    public static final String FLUSH_LOG = writingToLog(0);
 
     private static final int NAME_PART = 36;
     private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
@@ -33,6 +32,12 @@ public record Slot(String name) {
         public boolean reaches(long position) {
             return !lost && confirmed > 0 && confirmed <= position;
         }
+    }
+
+    /** As {@link #FLUSH_LOG}, with a message of this size. */
+    public static String writingToLog(long bytes) {
+        return "BEGIN; SAVEPOINT unsent; SELECT pg_logical_emit_message(true, 'freshet', repeat(' ', " + bytes
+                + ")); ROLLBACK TO unsent; COMMIT";
     }
 
     /** The source's slot in the cluster that has this configuration, which must be a node's own. */

@@ -11,6 +11,7 @@ import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,24 @@ class CopyByNameTest {
             session.execute("ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live");
             assertThatThrownBy(() -> query.read(table.columnNames(), "true", lines::add))
                     .hasMessageContaining("another table has taken the name live.t");
+        }
+    }
+
+    @Test
+    void aRowIsFoundByAKeyWhoseDomainIsOverAnExtensionsType() throws SQLException {
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE EXTENSION ltree; CREATE DOMAIN route AS ltree; CREATE TABLE t (id route PRIMARY KEY);
+                    INSERT INTO t VALUES ('a.b'), ('a.c'); CREATE PUBLICATION p FOR TABLE t; SET search_path = pg_catalog""");
+            Layout.Table table =
+                    Publication.describe(session, "p").layout().tables().getFirst();
+            List<byte[]> lines = new ArrayList<>();
+            RowQuery.of(session, table)
+                    .read(
+                            List.of("id"),
+                            RowQuery.hasOneOf(session, table, table.key(), List.of(List.of("a.b"))),
+                            lines::add);
+            assertThat(lines).hasSize(1);
         }
     }
 }

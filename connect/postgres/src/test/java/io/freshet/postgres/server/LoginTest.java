@@ -30,6 +30,18 @@ class LoginTest {
     }
 
     @Test
+    void sessionsKeepToTheFirstOnesCurrency() throws SQLException {
+        try (PostgresServer postgres = PostgresServer.start("lc_monetary = 'C'");
+                Sessions sessions = new Sessions(config)) {
+            PostgresSourceDef.Server server = Urls.parse("primary", postgres.url("postgres"), config);
+            sessions.open(server, Duration.ofSeconds(30));
+            postgres.execute("postgres", "ALTER DATABASE postgres SET lc_monetary = 'POSIX'");
+            assertThat(sessions.open(server, Duration.ofSeconds(30)).all("SHOW lc_monetary", row -> row.getString(1)))
+                    .containsExactly("C");
+        }
+    }
+
+    @Test
     void aManagedServersRightsAreTriedAndNotReadFromTheCatalog() throws SQLException {
         try (PostgresServer postgres = PostgresServer.start("wal_level = logical", "allow_system_table_mods = on");
                 Sessions sessions = new Sessions(config)) {

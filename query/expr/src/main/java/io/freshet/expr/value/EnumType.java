@@ -25,7 +25,7 @@ final class EnumType implements ValueType {
         if (!places.containsKey(value)) {
             throw new SqlException(
                     SqlState.INVALID_TEXT_REPRESENTATION,
-                    "invalid input value for enum " + name + ": \"" + text + "\"");
+                    TypeDetail.Enumeration.NO_SUCH_LABEL + name + ": \"" + text + "\"");
         }
         return value;
     }

@@ -169,7 +169,15 @@ public final class Cluster {
     public Frontier minFrontier(Settings settings) {
         Frontier frontier = settings.minFrontier();
         history.checkReachable(frontier);
-        return frontier;
+        if (frontier.sources().isEmpty()) {
+            return frontier;
+        }
+        Map<String, Long> positions = frontier.toMap();
+        positions.replaceAll((source, position) -> catalog()
+                .followed(source)
+                .map(followed -> capture(followed).surelyPast(position))
+                .orElse(position));
+        return Frontier.of(positions);
     }
 
     public History history() {

@@ -8,6 +8,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.TypeDetail;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -15,6 +16,7 @@ import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.access.Revocation;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +48,46 @@ final class FollowedNames {
 
     /** Plans a statement. If a name is missing, this fails only once the catalog is that of {@code freshet.min_frontier}. */
     CompletableFuture<Planned> plan(Job job, CachedStatement statement) {
-        return Futures.attempt(() -> session.server
-                        .statements()
-                        .plan(job, statement, session.transactions.current(), session.settings.zone()))
+        Supplier<CompletableFuture<Planned>> planning = () -> session.server
+                .statements()
+                .plan(job, statement, session.transactions.current(), session.settings.zone());
+        return Futures.attempt(planning)
+                .exceptionallyCompose(failure -> lacksLabel(failure)
+                        ? awaitLabels(job).thenCompose(_ -> planning.get())
+                        : CompletableFuture.failedFuture(failure))
                 .exceptionallyCompose(failure -> afterFailure(job, failure));
     }
 
-    private CompletableFuture<Planned> afterFailure(Job job, Throwable failure) {
+    private boolean lacksLabel(Throwable failure) {
+        return Futures.cause(failure) instanceof SqlException error
+                && error.error().message().startsWith(TypeDetail.Enumeration.NO_SUCH_LABEL)
+                && session.cluster.controller().isConnected();
+    }
+
+    /** A fresh moment brings the tables' labels. A view has them once it has been planned again, which a frontier is worth waiting for. */
+    private CompletableFuture<Done> awaitLabels(Job job) {
         Frontier wanted = awaited(followedSources());
+        return reach(job, wanted, Long.MIN_VALUE, () -> false)
+                .thenCompose(_ -> Futures.repeat(() -> isRelabelling(session.cluster.catalog(), wanted)
+                        ? Futures.againAfter(job.sleep(RETRY_DELAY))
+                        : Futures.stop()));
+    }
+
+    private static boolean isRelabelling(Catalog catalog, Frontier wanted) {
+        return catalog.views().stream()
+                .filter(view -> view.sources().stream().anyMatch(wanted::has)
+                        && !ColumnDef.labelIds(view.types()).isEmpty())
+                .anyMatch(view -> catalog.replacements().isFrozen(view.id())
+                        || catalog.replacements()
+                                .draftOf(view)
+                                .filter(catalog.replacements()::isClosing)
+                                .isPresent());
+    }
+
+    private CompletableFuture<Planned> afterFailure(Job job, Throwable failure) {
         boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE)
                 || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
-        return (missing ? reach(job, wanted) : Futures.done())
+        return (missing ? reach(job, awaited(followedSources())) : Futures.done())
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
@@ -219,7 +251,7 @@ final class FollowedNames {
     }
 
     private Frontier awaited(List<String> sources) {
-        return session.settings.minFrontier().restrict(sources);
+        return session.cluster.minFrontier(session.settings).restrict(sources);
     }
 
     private CompletableFuture<Done> reach(Job job, Frontier wanted) {

@@ -2,6 +2,7 @@ package io.freshet.e2e.postgres;
 
 import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresServer;
@@ -47,6 +48,13 @@ class PostgresRestoresTest {
             assertThat(source.status("state")).isEqualTo("stopped");
             assertThat(source.snapshots()).isOne();
             assertThat(run("TABLE " + name + "_v")).isEqualTo(shown);
+            // The server has given that position to another commit.
+            assertThatThrownBy(() -> run(
+                            "SET statement_timeout = '300ms'",
+                            "SET freshet.min_frontier = '" + name + ":" + (Long.parseLong(source.status("head")) - 1000)
+                                    + "'",
+                            "TABLE " + name + "_v"))
+                    .hasMessageStartingWith("57014");
 
             run("ALTER SOURCE " + name + " RESYNC");
             insertAndCheck(source, 12);

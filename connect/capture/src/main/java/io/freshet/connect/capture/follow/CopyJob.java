@@ -18,7 +18,7 @@ final class CopyJob {
     /** A chunk holds a lock and a snapshot for as long as it takes. */
     private static final Duration CHUNK_TIME = Duration.ofMillis(500);
 
-    /** Below this, a chunk's time is that of its round trips. */
+    /** Below both this and the first chunk's addresses, a chunk's time is that of its round trips. */
     private static final int SMALL_BYTES = 64 << 10;
 
     private static final Duration FIRST_REST = Duration.ofMillis(50);
@@ -129,15 +129,14 @@ final class CopyJob {
         return null;
     }
 
-    /** Sizes later chunks by one that has been read. */
+    /** Sizes later chunks by one that has been read. Under a row filter, few bytes may take long. */
     void onRead(Chunk.Rows rows, long bytes, long nanos, int wantedBytes) {
         if (rows instanceof Chunk.Range range) {
-            double fitting =
-                    Math.min(wantedBytes, Math.max(SMALL_BYTES, (double) bytes * CHUNK_TIME.toNanos() / (nanos + 1)));
-            addresses = Math.clamp(
-                    (long) ((range.to() - range.from()) * Math.min(MOST_GROWTH, fitting / (bytes + 1))),
-                    1,
-                    Integer.MAX_VALUE);
+            long asked = range.to() - range.from();
+            double inTime = (double) asked * CHUNK_TIME.toNanos() / (nanos + 1);
+            double least = Math.min(FIRST_ADDRESSES, (double) asked * SMALL_BYTES / (bytes + 1));
+            double inRoom = asked * Math.min(MOST_GROWTH, (double) wantedBytes / (bytes + 1));
+            addresses = Math.clamp((long) Math.min(inRoom, Math.max(least, inTime)), 1, Integer.MAX_VALUE);
         }
     }
 

@@ -11,6 +11,7 @@ import io.freshet.connect.capture.log.Feeder;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.connect.capture.log.Revision;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
@@ -49,6 +50,9 @@ public final class SourceFollower implements Feeder {
     private Duration pause = FIRST_RETRY;
     private Try current;
     private boolean checkedAge;
+
+    /** It outlasts the next snapshot, since views stay where they were for a while longer. */
+    private SourceStatus.@Nullable Reused reused;
 
     /**
      * Starts.
@@ -185,7 +189,11 @@ public final class SourceFollower implements Feeder {
     }
 
     private void report() {
-        SourceStatus status = progress.toStatus(link.servers(), catalog.failures());
+        SourceStatus.Servers servers = link.servers();
+        if (servers.shared() < standing.head() && ClusterVersion.spoken() >= 6) {
+            reused = new SourceStatus.Reused(servers.shared(), standing.head());
+        }
+        SourceStatus status = progress.toStatus(servers, catalog.failures(), reused);
         meters.show(status, standing.head());
         intake.report(status);
     }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class CaptureClient {
     private record Question(Consumer<Optional<SourceProbe.Summary>> callback, Timer deadline) {}
 
+    private static final int PAGE_BYTES = 8192;
+    private static final Set<Long> HEADER_BYTES = Set.of(24L, 40L);
+
     private final Env env;
     private final Runnable onStatus;
     private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
     private final Map<Long, Consumer<Verdict>> judging = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private @Nullable SourceStatus status;
+    private SourceStatus.@Nullable Reused reused;
     private long nextId;
 
     public CaptureClient(Env env, PostgresSourceDef source) {
@@ -43,6 +48,15 @@ public final class CaptureClient {
     /** What the leader last said, or null if none answers. */
     public @Nullable SourceStatus status() {
         return link.isResponsive() ? status : null;
+    }
+
+    /**
+     * The first frontier that is sure to have every commit up to a position of the upstream's log, by all that any leader has said.
+     * That position may be the start of the next record, which can lie just behind a page's header, where none ends.
+     */
+    public long surelyPast(long position) {
+        long end = HEADER_BYTES.contains(position % PAGE_BYTES) ? position - position % PAGE_BYTES : position;
+        return reused == null ? end : reused.past(end);
     }
 
     /** Asks for a verdict, which comes exactly once: when the log has come that far, or the leader is lost. */
@@ -93,6 +107,9 @@ public final class CaptureClient {
             switch (reply) {
                 case CaptureProtocol.Reported reported -> {
                     status = reported.status();
+                    reused = reported.status().reused() == null
+                            ? reused
+                            : reported.status().reused();
                     onStatus.run();
                 }
                 case CaptureProtocol.Summarized summarized ->

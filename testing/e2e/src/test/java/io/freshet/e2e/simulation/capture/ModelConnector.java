@@ -76,7 +76,8 @@ record ModelConnector(Function<PostgresSourceDef, ModelCluster> clusters, Flaw f
                     "model",
                     cluster.replayed,
                     0,
-                    List.of());
+                    List.of(),
+                    Long.MAX_VALUE);
         }
 
         @Override
