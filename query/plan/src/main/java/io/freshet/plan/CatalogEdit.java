@@ -66,7 +66,7 @@ final class CatalogEdit {
             case CatalogChange.Replacing step -> replace(step);
             case CatalogChange.CreateIndex(IndexDef index) -> create(index);
             case CatalogChange.DropIndex(long id) -> next.indexes.remove(id);
-            case CatalogChange.CreateSink(SinkDef sink) -> sinks.create(sink);
+            case CatalogChange.CreateSink(SinkDef sink) -> sinks.create(sink, hasPremises);
             case CatalogChange.AlterSink(SinkDef sink) -> {
                 sinks.alter(sink);
                 raiseVersion(sink.id());

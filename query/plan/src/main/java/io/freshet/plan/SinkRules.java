@@ -4,29 +4,47 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** What one batch of changes must leave true of sinks: each has its own name and target, and a view with the columns that it knows. */
 final class SinkRules {
     private final Catalog next;
     private final Map<Long, ViewDef> dropped = new HashMap<>();
+    private final Set<Long> replaced = new HashSet<>();
 
     SinkRules(Catalog next) {
         this.next = next;
     }
 
-    void create(SinkDef sink) {
+    /** @param isWholeTransaction false if earlier changes of its transaction may be in the catalog, and not in this batch */
+    void create(SinkDef sink, boolean isWholeTransaction) {
         if (next.sink(sink.id()).isPresent()) {
             return;
         }
         if (next.sink(sink.name()).isPresent()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "sink \"" + sink.name() + "\" already exists");
         }
-        if (next.viewOfRelation(sink.relation()).isEmpty()) {
-            throw CatalogEdit.changedMeanwhile("the view of sink " + sink.name());
+        ViewDef view = next.viewOfRelation(sink.relation())
+                .orElseThrow(() -> CatalogEdit.changedMeanwhile("the view of sink " + sink.name()));
+        if (isWholeTransaction && !replaced.contains(view.relation()) && isGettingOtherColumns(view)) {
+            throw new SqlError(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access because materialized view " + view.name()
+                                    + " is being replaced with other columns",
+                            Replacements.AFTER_THE_SWITCH)
+                    .toException();
         }
         put(sink);
+    }
+
+    private boolean isGettingOtherColumns(ViewDef view) {
+        return !next.replacements.isAboutToChange(view)
+                && next.replacements.requested().stream()
+                        .anyMatch(request -> request.relation() == view.relation()
+                                && !request.columns().equals(view.columns()));
     }
 
     void alter(SinkDef sink) {
@@ -46,6 +64,7 @@ final class SinkRules {
     }
 
     void requireColumns(ViewDef replacement) {
+        replaced.add(replacement.relation());
         for (SinkDef sink : next.sinks()) {
             if (sink.relation() == replacement.relation()) {
                 next.viewOfRelation(sink.relation()).ifPresent(present -> requireColumns(sink, present, replacement));

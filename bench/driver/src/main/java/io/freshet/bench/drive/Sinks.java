@@ -75,7 +75,7 @@ public final class Sinks implements AutoCloseable {
             boolean isTopic = plan.kafka() != null && number % 2 == 1;
             (isTopic ? topics : tables).add(view);
             String target = isTopic
-                    ? "KAFKA (brokers " + literal(plan.kafka()) + ", topic"
+                    ? "KAFKA (brokers " + literal(plan.kafka()) + ", sslmode 'disable', topic"
                     : "POSTGRES (url " + literal(plan.postgres()) + ", table";
             try (Connection connection = gateways.connect(number);
                     Statement sql = connection.createStatement()) {

@@ -3,7 +3,9 @@ package io.freshet.connect.sinks;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SinkDef;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Releases the target of each sink that this gateway sees end. The statement has done that, unless the target was down or its gateway
@@ -14,9 +16,13 @@ final class Releases {
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
     private static final long EFFORT_NANOS = Duration.ofDays(1).toNanos();
 
+    private record Attempt(SinkDef sink, long endedAt, Duration pause) {}
+
     private final SinkEnv env;
     private final SinkAdmin admin;
+    private final Queue<Attempt> due = new ArrayDeque<>();
     private List<SinkDef> running = List.of();
+    private boolean isAttempting;
 
     Releases(SinkEnv env) {
         this.env = env;
@@ -34,16 +40,28 @@ final class Releases {
 
     private void attemptAfter(Duration pause, SinkDef sink, long endedAt) {
         env.loop().schedule(pause, () -> {
-            // A successor's claim does all that a release would.
-            if (env.loop().nanoTime() - endedAt < EFFORT_NANOS
-                    && running.stream().noneMatch(sink::sharesTargetWith)) {
-                env.loop().<Boolean>offload(() -> isSettled(sink), isSettled -> {
-                    if (!isSettled) {
-                        Duration longer = pause.plus(pause.dividedBy(4));
-                        attemptAfter(longer.compareTo(LONGEST_PAUSE) < 0 ? longer : LONGEST_PAUSE, sink, endedAt);
-                    }
-                });
+            due.add(new Attempt(sink, endedAt, pause));
+            attemptNext();
+        });
+    }
+
+    /** One at a time, since a cascade can end hundreds of sinks on one server. */
+    private void attemptNext() {
+        // A successor's claim does all that a release would.
+        due.removeIf(attempt -> env.loop().nanoTime() - attempt.endedAt() > EFFORT_NANOS
+                || running.stream().anyMatch(attempt.sink()::sharesTargetWith));
+        if (isAttempting || due.isEmpty()) {
+            return;
+        }
+        Attempt next = due.remove();
+        isAttempting = true;
+        env.loop().<Boolean>offload(() -> isSettled(next.sink()), isSettled -> {
+            isAttempting = false;
+            if (!isSettled) {
+                Duration longer = next.pause().plus(next.pause().dividedBy(4));
+                attemptAfter(longer.compareTo(LONGEST_PAUSE) < 0 ? longer : LONGEST_PAUSE, next.sink(), next.endedAt());
             }
+            attemptNext();
         });
     }
 

@@ -148,7 +148,7 @@ final class KafkaClients {
         return settings;
     }
 
-    private static TargetException failure(Throwable thrown) {
+    private TargetException failure(Throwable thrown) {
         Kind kind = switch (thrown) {
             case TimeoutException _ -> Kind.SILENT;
             case RetriableException _ -> Kind.UNREACHABLE;
@@ -164,6 +164,9 @@ final class KafkaClients {
         }
         return kind == Kind.REFUSED && cause != null
                 ? failure(cause)
-                : new TargetException(kind, thrown.getClass().getSimpleName() + ": " + thrown.getMessage());
+                : new TargetException(
+                        kind,
+                        thrown.getClass().getSimpleName() + ": " + thrown.getMessage()
+                                + (kind == Kind.SILENT && producer == null ? KafkaOptions.adviceOnSilence(topic) : ""));
     }
 }

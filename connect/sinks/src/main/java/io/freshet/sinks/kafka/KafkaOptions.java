@@ -6,6 +6,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.tls.Tls;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -54,6 +55,10 @@ public final class KafkaOptions {
         require(
                 given.containsKey("user") || !(given.containsKey("password") || given.containsKey("sasl_mechanism")),
                 "\"password\" and \"sasl_mechanism\" need a \"user\"");
+        // It is stored, since a sink of 0.4.0 that has no mode must go on without TLS.
+        if (!brokers.stream().allMatch(KafkaOptions::isOnLoopback)) {
+            options.putIfAbsent("sslmode", VERIFIED);
+        }
         return new SinkDef.Topic(
                 String.join(",", brokers),
                 topic,
@@ -90,6 +95,17 @@ public final class KafkaOptions {
                     module.getName() + " required username=" + quoted(user) + " password=" + quoted(password) + ";");
         }
         return settings;
+    }
+
+    /** What to add to a report of silence, which is how a listener without TLS takes a handshake. */
+    static String adviceOnSilence(SinkDef.Topic topic) {
+        return sslMode(topic.options()).equals(VERIFIED)
+                ? " (if the brokers have no TLS, give sslmode '" + UNENCRYPTED + "')"
+                : "";
+    }
+
+    private static boolean isOnLoopback(String broker) {
+        return Tls.isLoopback(broker.substring(0, broker.lastIndexOf(':')).replaceAll("[\\[\\]]", ""));
     }
 
     private static String mechanism(Map<String, String> options) {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one transaction's changes into statements over arrays. A small transaction's take one round trip. */
@@ -55,7 +56,7 @@ final class ChangeWriter {
                 characters += text.length();
             }
         }
-        List<Column> nullKeys = operation == Operation.INSERT
+        List<Column> nullKeys = operation == Operation.INSERT && !table.layout().hasRules()
                 ? List.of()
                 : key.stream().filter(column -> row.isNull(column.place())).toList();
         groups.computeIfAbsent(new Group(operation, nullKeys), _ -> new ArrayList<>())
@@ -73,7 +74,7 @@ final class ChangeWriter {
         }
         groups.entrySet().stream()
                 .sorted(Comparator.comparing(entry -> entry.getKey().operation()))
-                .forEach(entry -> writes.add(write(entry.getKey(), entry.getValue())));
+                .forEach(entry -> writes.addAll(writes(entry.getKey(), entry.getValue())));
         int failed = writes.isEmpty() ? -1 : connection.write(writes, this::count);
         if (failed >= 0) {
             throw writes.get(failed).equals(progress)
@@ -108,40 +109,72 @@ final class ChangeWriter {
         return operation == Operation.DELETE ? key : table.columns();
     }
 
-    /** Its query gives the number of rows, whether they were stored as given, and the digests of the new rows and of the old. */
-    private Write write(Group group, List<Texts> texts) {
-        List<Column> columns = columnsOf(group.operation());
-        String given = "WITH given(" + list(columns, ", ", column -> "c" + column.place())
-                + ") AS (SELECT * FROM unnest(" + list(columns, ", ", _ -> "?::text[]") + "))";
+    /** Each query gives the number of rows, whether they were stored as given, and the digests of the new rows and of the old. */
+    private List<Write> writes(Group group, List<Texts> texts) {
+        Operation operation = group.operation();
+        List<Column> columns = columnsOf(operation);
+        String given = "unnest(" + list(columns, ", ", _ -> "?::text[]") + ") given("
+                + list(columns, ", ", column -> "c" + column.place()) + ")";
+        String with = "WITH given AS (SELECT * FROM " + given + ")";
         String match = list(
                 key,
                 " AND ",
                 column -> "t." + column.name()
                         + (group.nullKeys().contains(column) ? " IS NULL" : " = " + value(column)));
         String hashes = Digest.hashesOf(table, "t");
-        String none = "SELECT 0::int8 AS k, 0::int8 AS v WHERE false";
-        String before = switch (group.operation()) {
-            case DELETE -> "DELETE FROM " + table.quoted() + " t USING given WHERE " + match + " RETURNING " + hashes;
-            case UPDATE -> "SELECT " + hashes + " FROM " + table.quoted() + " t, given WHERE " + match;
-            case INSERT -> none;
-        };
-        String after = switch (group.operation()) {
-            case DELETE -> none;
+        String present = "SELECT " + hashes + " FROM " + table.quoted() + " t, given WHERE " + match;
+        List<String> statements = new ArrayList<>();
+        if (table.layout().hasRules()) {
+            // A WITH can't hold a statement that a rule rewrites.
+            if (operation != Operation.INSERT) {
+                statements.add(with + tally(present, null));
+            }
+            statements.add(change(operation, given, match));
+            if (operation != Operation.DELETE) {
+                statements.add(with + tally(null, present));
+            }
+        } else {
+            String changed = change(operation, "given", match) + " RETURNING " + hashes;
+            statements.add(with
+                    + switch (operation) {
+                        case DELETE -> tally(changed, null);
+                        case UPDATE -> tally(present, changed);
+                        case INSERT -> tally(null, changed);
+                    });
+        }
+        List<Object> arrays = arraysOf(columns, texts);
+        return statements.stream()
+                .map(sql -> new Write(sql, arrays, texts.size()))
+                .toList();
+    }
+
+    private String change(Operation operation, String given, String match) {
+        List<Column> columns = table.columns();
+        return switch (operation) {
+            case DELETE -> "DELETE FROM " + table.quoted() + " t USING " + given + " WHERE " + match;
             case UPDATE ->
                 "UPDATE " + table.quoted() + " t SET "
-                        + list(columns, ", ", column -> column.name() + " = " + value(column)) + " FROM given WHERE "
-                        + match + " RETURNING " + hashes;
+                        + list(columns, ", ", column -> column.name() + " = " + value(column)) + " FROM " + given
+                        + " WHERE " + match;
             case INSERT ->
                 "INSERT INTO " + table.quoted() + " AS t (" + table.columnNames() + ") SELECT "
-                        + list(columns, ", ", ChangeWriter::value) + " FROM given RETURNING " + hashes;
+                        + list(columns, ", ", ChangeWriter::value) + " FROM " + given;
         };
-        String verdict = group.operation() == Operation.DELETE
+    }
+
+    /** The rest of a query, from statements that give the hashes of the old rows and of the new. */
+    private String tally(@Nullable String before, @Nullable String after) {
+        String none = "SELECT 0::int8 AS k, 0::int8 AS v WHERE false";
+        String verdict = after == null
                 ? "lost.n, true"
                 : "made.n, made.v = (SELECT sum("
-                        + Digest.hashOf(columns.stream().map(ChangeWriter::value)) + ") FROM given)";
-        String sql = given + ", old_rows AS (" + before + "), new_rows AS (" + after + ") SELECT " + verdict
-                + ", made.*, lost.* FROM (" + Digest.sumOf("new_rows") + ") made, (" + Digest.sumOf("old_rows")
-                + ") lost";
+                        + Digest.hashOf(table.columns().stream().map(ChangeWriter::value)) + ") FROM given)";
+        return ", old_rows AS (" + Objects.requireNonNullElse(before, none) + "), new_rows AS ("
+                + Objects.requireNonNullElse(after, none) + ") SELECT " + verdict + ", made.*, lost.* FROM ("
+                + Digest.sumOf("new_rows") + ") made, (" + Digest.sumOf("old_rows") + ") lost";
+    }
+
+    private static List<Object> arraysOf(List<Column> columns, List<Texts> texts) {
         List<Object> arrays = new ArrayList<>();
         for (Column column : columns) {
             @Nullable String[] values = new @Nullable String[texts.size()];
@@ -150,7 +183,7 @@ final class ChangeWriter {
             }
             arrays.add(values);
         }
-        return new Write(sql, arrays, texts.size());
+        return arrays;
     }
 
     private static String value(Column column) {

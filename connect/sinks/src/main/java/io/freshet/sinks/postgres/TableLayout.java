@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param partitionKey the columns by which it or a partition is partitioned, with an empty name for an expression
  * @param isLogged whether it and all its partitions are ordinary or partitioned tables, and none is unlogged
  * @param hasHeirs whether a table other than a partition inherits from it
+ * @param hasRules whether it has any
  * @param hasTriggers whether it has any but those of constraints
  * @param watchesDeletes whether a delete fires any, as for a foreign key that refers to it
  * @param isFullyIdentified whether its replica identity is the whole row
@@ -30,6 +31,7 @@ record TableLayout(
         List<String> partitionKey,
         boolean isLogged,
         boolean hasHeirs,
+        boolean hasRules,
         boolean hasTriggers,
         boolean watchesDeletes,
         boolean isFullyIdentified,
@@ -97,7 +99,7 @@ record TableLayout(
                         , ARRAY(SELECT coalesce(attname::text, '') FROM tree JOIN pg_partitioned_table ON partrelid = relid
                             CROSS JOIN unnest(partattrs::int2[]) part LEFT JOIN pg_attribute ON attrelid = relid AND attnum = part),
                         (SELECT bool_and(relkind IN ('r', 'p') AND relpersistence = 'p') FROM tree JOIN pg_class ON oid = relid),
-                        relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = t),
+                        relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = t), relhasrules,
                         EXISTS (SELECT FROM tree JOIN pg_trigger ON tgrelid = relid AND NOT tgisinternal),
                         EXISTS (SELECT FROM tree JOIN pg_trigger ON tgrelid = relid AND tgtype & 8 <> 0),
                         relreplident = 'f', pg_has_role(relowner, 'USAGE'), has_schema_privilege(relnamespace, 'CREATE')
@@ -117,7 +119,8 @@ record TableLayout(
                                 row.getBoolean(6),
                                 row.getBoolean(7),
                                 row.getBoolean(8),
-                                row.getBoolean(9)),
+                                row.getBoolean(9),
+                                row.getBoolean(10)),
                         table)
                 .stream()
                 .findFirst();

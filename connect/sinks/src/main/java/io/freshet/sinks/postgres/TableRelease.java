@@ -17,6 +17,8 @@ public final class TableRelease {
             // Its session has no holder's name, or two releases would end each other.
             TargetConnection connection = new TargetConnection(table.server(), config, TableSession.NAME, patience);
             try {
+                // Or the server would go on waiting, with the progress locked, after this has given up.
+                connection.execute("SET LOCAL lock_timeout = " + patience.toMillis());
                 run(TableSession.of(connection, table), table, released);
             } finally {
                 connection.close(false);

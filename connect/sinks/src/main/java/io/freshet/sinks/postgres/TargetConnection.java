@@ -132,8 +132,9 @@ final class TargetConnection {
         }
         return new TargetException(
                 e.getCause() instanceof SocketTimeoutException
+                                || SqlState.LOCK_NOT_AVAILABLE.code().equals(e.getSQLState())
                         ? Kind.SILENT
-                        : Sessions.isOutage(e) ? Kind.UNREACHABLE : Kind.REFUSED,
+                        : Sessions.isOutage(e) || Sessions.isCrowded(e) ? Kind.UNREACHABLE : Kind.REFUSED,
                 Sessions.describe(e));
     }
 

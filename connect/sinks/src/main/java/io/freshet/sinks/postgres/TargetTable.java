@@ -145,12 +145,13 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
 
     /** Whether nothing comes of deleting a row and inserting it again. */
     boolean mayRewriteRows() {
-        return !layout.hasTriggers() && !layout.watchesDeletes();
+        return !layout.hasRules() && !layout.hasTriggers() && !layout.watchesDeletes();
     }
 
     /** Whether it may store something else than it is given. */
     boolean mayAlterValues() {
-        return layout.hasTriggers()
+        return layout.hasRules()
+                || layout.hasTriggers()
                 || columns.stream()
                         .anyMatch(column -> !attributeOf(column).declared().equals(column.exactType()));
     }

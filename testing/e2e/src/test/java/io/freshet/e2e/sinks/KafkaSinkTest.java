@@ -205,6 +205,17 @@ class KafkaSinkTest {
     }
 
     @Test
+    void encryptsWhatLeavesTheMachineUnlessItIsToldNotTo() throws Exception {
+        trial.createView("distant", 1);
+        String create = sink("distant").replace(broker.address(), "127.0.0.1:1,kafka.invalid:9092") + " STOPPED";
+        String shown = "SELECT statement FROM freshet.definitions WHERE statement LIKE 'CREATE SINK distant %'";
+        assertThat(trial.sql(create, shown).getFirst()).contains("sslmode 'verify-full'");
+        assertThat(trial.sql("DROP SINK distant", create.replace("key (k)", "key (k), sslmode 'disable'"), shown)
+                        .getFirst())
+                .contains("sslmode 'disable'");
+    }
+
+    @Test
     void logsInWithAPasswordThatItNeverShows() throws Exception {
         trial.createView("guarded", 2);
         String create = "CREATE SINK guarded FROM guarded INTO KAFKA (brokers '" + broker.loginAddress()

@@ -259,6 +259,17 @@ class TableIntegrityTest {
     }
 
     @Test
+    void writesATableThatHasRules() throws Exception {
+        target(
+                "CREATE TABLE ruled (k int, v text); CREATE TABLE noted (k int)",
+                "CREATE RULE note AS ON UPDATE TO ruled DO ALSO INSERT INTO noted VALUES (NEW.k)");
+        createSink("ruled", 3);
+        trial.sql("UPDATE orders.ruled SET v = 'later', k = nullif(k, 2) WHERE id <= 2");
+        awaitEqual("ruled");
+        assertThat(target("SELECT k FROM noted")).containsExactly("1");
+    }
+
+    @Test
     void dropsTheIndexOfAnEarlierKey() throws Exception {
         createSink("rekeyed", 1);
         trial.sql(
