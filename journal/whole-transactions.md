@@ -26,7 +26,15 @@ A draft is not filled ahead if it reads a column that its transaction adds. It w
 - Such a transaction is open during the fill, so what it read has longer to change. If its gateway dies then, it is aborted. A replacement that stands alone still goes on.
 - One more change of the catalog for each such transaction. Nothing was timed.
 
+## What a tester broke
+
+A model that had not written this found four faults in the first version, all by pausing the view stores between the commit and the switch.
+
+- I had held the rows back until the switch, so that nobody would see them beside the old view. A later write then overtook a migration that had got `40003`. They land at once again, the stores are told first, and a plain read of the old definition waits.
+- The catalogs and the export listed the old definition beside the new column. They now show a committed switch as made.
+- At cluster version 5 nothing marks a switch as committed, so there every closing one counts.
+- Filling ahead waited for a dependent that the transaction drops, whose source was away. Such a transaction now skips the fill ahead.
+
 ## What is left
 
-Between the commit and the stores' hearing of it, a plain read of one view may still show the old definition, as a view that lags does. Held rows land only after the switch, unless a
-moment, a backup or a request that has waited for 2 s asks for them.
+A gateway that has not yet heard of the commit may read the old definition from a store that hasn't either, as from a view that lags.

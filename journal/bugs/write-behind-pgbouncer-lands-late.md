@@ -14,3 +14,21 @@ a second to notice that, and a third to pass it on.
 **Test.** `PresenceTest.norDoesOneThatHasGoneFromBehindAProxy`.
 
 **Cost.** The first commit of a pipeline waits that long, and so does one that follows a statement of over 150 ms. Not timed.
+
+## A proxy that never closes
+
+That leaves a proxy which keeps the connection and says nothing, as a pooler does that doesn't watch its client while it waits for an answer. No probe can tell it from a patient client.
+
+| option | verdict |
+| --- | --- |
+| Refuse every commit that is over 2 s old | No long statement could commit. |
+| Refuse those that waited 2 s for a leader | Writes would no longer outlast an outage of their source, in which nobody can have overtaken them. |
+| Refuse those whose rows have changed since | The fewest refusals, but the promise is of order among all writes, and DDL has no rows. |
+| **Refuse those that waited 2 s while their gateway was paused or cut off and the leader took other commits** | Built. The leader's readings say when it last did. |
+
+The first version missed a session that outlasts the silence, since the first readings after it are the old ones that were held up. It now waits 200 ms for newer ones. It also missed a cut-off gateway's first DDL, whose writer was made only after the cut had healed.
+
+**Test.** `MuteProxySimulationTest`.
+
+**Cost.** After such a fault a client that did wait gets `57P03` too, with or without a proxy, where its write used to go through. It needs cluster version 6. A write that is slow by itself, or is held up on its way to the gateway, can still land late behind such a proxy:
+it looks the same as one whose client is there.

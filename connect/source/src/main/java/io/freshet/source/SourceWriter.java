@@ -29,6 +29,9 @@ public interface SourceWriter {
      */
     void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback);
 
+    /** Says that its loop has just been held up for long. */
+    void notePause();
+
     /** How many requests wait for their answers. */
     int unanswered();
 

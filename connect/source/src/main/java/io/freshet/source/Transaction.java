@@ -5,6 +5,7 @@ import io.freshet.core.SqlError;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operations that see each other's changes and commit together or not at all.
@@ -24,6 +25,12 @@ public interface Transaction {
 
     /** Runs the last operations, if there are any, and commits, all in one round trip. */
     void commit(List<Operation> operations, Consumer<TransactionResult> callback);
+
+    /**
+     * Says when a client asked for the commit, just before {@link #commit}. It then fails with 57P03 if the writer has since been out
+     * of touch for two seconds while others committed.
+     */
+    void askedAt(@Nullable Long nanos);
 
     /** Has the commit logged under this id, even if it changes nothing. Call it just before {@link #commit}. */
     void identify(TransactionId id);

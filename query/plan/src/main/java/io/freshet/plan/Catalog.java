@@ -597,6 +597,12 @@ public final class Catalog {
         }
     }
 
+    /** For a listing, which must not have the rest of a transaction without the definitions that it gave views. Their switch is logged later. */
+    public Catalog withCommittedViews() {
+        List<ViewDef> committed = replacements.committed();
+        return committed.isEmpty() ? this : previewSwitches(committed);
+    }
+
     private Catalog previewSwitches(Collection<ViewDef> requested) {
         Catalog ahead = ahead();
         replacements.switchesOf(requested).forEach(members -> members.forEach(ahead.replacements::promote));

@@ -196,9 +196,23 @@ public final class Replacements {
         return !early.isEmpty() && early.stream().allMatch(request -> request.stage == Stage.PREPARED);
     }
 
+    /** The pending requests whose transactions have otherwise taken effect. Before version 6 any that is closing may be one. */
+    public List<ViewDef> committed() {
+        if (closing.isEmpty()) {
+            return List.of();
+        }
+        return ClusterVersion.spoken() >= 6
+                ? requestedAt(Stage.COMMITTED)
+                : requests.stream()
+                        .filter(request -> request.forced == null)
+                        .map(Request::view)
+                        .filter(view -> draftOf(view).filter(this::isClosing).isPresent())
+                        .toList();
+    }
+
     /** Whether the rest of a transaction that replaces this definition has taken effect. */
     public boolean isLeftBehind(ViewDef view) {
-        List<ViewDef> committed = closing.isEmpty() ? List.of() : requestedAt(Stage.COMMITTED);
+        List<ViewDef> committed = committed();
         return !committed.isEmpty()
                 && named.withId(view.id()) != null
                 && switchesOf(committed).stream()
@@ -488,6 +502,7 @@ public final class Replacements {
     /** Gives a draft its name. */
     void promote(ViewDef draft) {
         named.put(draft);
+        closing.remove(draft.id());
         drafts.remove(draft.relation());
         end(request -> request.view.relation() == draft.relation(), null);
     }

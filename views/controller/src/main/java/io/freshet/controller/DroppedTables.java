@@ -2,7 +2,6 @@ package io.freshet.controller;
 
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -46,17 +45,8 @@ final class DroppedTables {
         ticker.cancel();
     }
 
-    /**
-     * Lands held rows at once, or writes that are sent long after their gateway has died would come before them. The views that
-     * their transaction replaces switch first.
-     */
+    /** Lands held rows at once, or writes that are sent long after their gateway has died would come before them. */
     void catalogChanged() {
-        if (!state.catalog()
-                .replacements()
-                .requestedAt(Replacements.Stage.COMMITTED)
-                .isEmpty()) {
-            return;
-        }
         Map<Long, Integer> told = new HashMap<>();
         for (TableDef table : state.catalog().tables()) {
             SourceProbe probe = table.notes().joint() == 0 ? null : probes.get(table.source());

@@ -185,6 +185,10 @@ final class Leadership {
             }
             case Effect.CatalogChanged changed -> {
                 followSources();
+                if (!state.catalog().replacements().committed().isEmpty()) {
+                    // The old definitions must take no step that has the rows of the transaction which replaces them.
+                    declareViews();
+                }
                 droppedTables.catalogChanged();
                 watchers.catalogChanged(changed.delta());
             }

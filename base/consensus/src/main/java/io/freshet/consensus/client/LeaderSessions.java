@@ -1,9 +1,11 @@
 package io.freshet.consensus.client;
 
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,11 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderSessions {
     private static final long NOT_LEADING = -1;
 
+    /** After an outage of the group, its writers come back within this time, and none has overtaken another. */
+    private static final long RETURN_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Env env;
     private final SessionFrame greeting;
     private final Set<Session<?, ?>> sessions = new LinkedHashSet<>();
     private final Map<Long, Session<?, ?>> latestOfWriter = new HashMap<>();
     private long term = NOT_LEADING;
+    private long openedNanos;
+    private boolean hasNewCommit;
+    private @Nullable Long lastCommitNanos;
 
     /** The sessions of a member that does not lead yet. */
     public LeaderSessions(Env env) {
@@ -45,6 +53,9 @@ public final class LeaderSessions {
     /** The member now leads: welcomes the links that have been waiting. */
     public void open(long leaderTerm) {
         term = leaderTerm;
+        openedNanos = env.nanoTime();
+        hasNewCommit = false;
+        lastCommitNanos = null;
         List.copyOf(sessions).forEach(Session::begin);
     }
 
@@ -58,6 +69,15 @@ public final class LeaderSessions {
         term = NOT_LEADING;
         latestOfWriter.clear();
         List.copyOf(sessions).forEach(Session::end);
+    }
+
+    private SessionFrame.Reading newReading() {
+        long now = env.nanoTime();
+        if (hasNewCommit && now - openedNanos >= RETURN_NANOS) {
+            lastCommitNanos = now;
+        }
+        hasNewCommit = false;
+        return new SessionFrame.Reading(now, ClusterVersion.spoken() >= 6 ? lastCommitNanos : null);
     }
 
     private final class Session<Q, R> implements WriterLink<R>, Link.Listener<SessionFrame> {
@@ -93,7 +113,7 @@ public final class LeaderSessions {
             if (identity != null) {
                 // A link that is kept full by big answers gets its readings too, or its commits would lapse.
                 if (++beats % slowness == 0 && (link.isWritable() || quietBeats < slowness)) {
-                    link.send(new SessionFrame.Reading(env.nanoTime()));
+                    link.send(newReading());
                 }
             } else if (listener != null && quietBeats >= slowness && link.isWritable()) {
                 link.send(new SessionFrame.Heartbeat());
@@ -126,7 +146,7 @@ public final class LeaderSessions {
                 other.end();
             }
             latestOfWriter.put(identify.writer(), this);
-            link.send(new SessionFrame.Reading(env.nanoTime()));
+            link.send(newReading());
         }
 
         private SessionFrame.Identify identity() {
@@ -140,7 +160,9 @@ public final class LeaderSessions {
 
         @Override
         public boolean isLeased() {
-            return lease.isHeld();
+            boolean isHeld = lease.isHeld();
+            hasNewCommit |= isHeld;
+            return isHeld;
         }
 
         @Override

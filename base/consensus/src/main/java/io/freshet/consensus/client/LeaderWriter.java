@@ -25,11 +25,14 @@ import org.jspecify.annotations.Nullable;
  *       ahead of whatever is sent later or will never land, wherever its copies are. Only then is 40003 reported.
  *   <li>A lease that has run out is never revived for the commits that were sent under it, since their clients may
  *       have gone unseen, and written again elsewhere. They are taken back.
+ *   <li>Nor is a commit sent that has waited as long while this writer was out of touch and others committed. A proxy may
+ *       have kept its client's connection open.
  * </ul>
  */
 public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration ROLL_CALL = Duration.ofMillis(200);
+    private static final Duration CATCHING_UP = Duration.ofMillis(200);
 
     /** Among many gateways, each has too few requests in a turn to share a message. While some are under way, the next wait for more. */
     private static final Duration GATHERING = Duration.ofMillis(6);
@@ -85,6 +88,14 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     /** By then every lease that this writer has asked for has run out. */
     private long leaseEndNanos;
 
+    private long heardNanos;
+
+    /** Whether it has been out of touch for a lease's term, and has yet to learn for sure what it has missed. */
+    private boolean isReturning;
+
+    /** When the last commit was that it has missed so. */
+    private @Nullable Long missedNanos;
+
     private long sessions;
     private long nextId;
     private boolean closed;
@@ -109,6 +120,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         this.onNewSession = onNewSession;
         this.writerId = env.random().nextLong();
         this.leaseEndNanos = env.nanoTime();
+        this.heardNanos = env.nanoTime();
         int slowness = LeaderLink.slownessOfGateways(env);
         this.gathering = GATHERING.multipliedBy(slowness - 1L);
         this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
@@ -125,6 +137,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         } else if (unsent.size() == 1) {
             env.execute(this::sendWaiting);
         }
+    }
+
+    /** Says that its loop has just been held up, as a writer that is older than that finds out by itself. */
+    public void notePause() {
+        isReturning |= reading == null;
     }
 
     /** Sends a message that needs no answer. Without a session it is dropped. */
@@ -212,8 +229,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     private void sendWaiting() {
         revokeLapsed();
-        if (reading == null || isStale(reading) || holds > 0 || unanswered.isEmpty()) {
-
+        if (reading == null || isStale(reading) || holds > 0) {
+            return;
+        }
+        isReturning = false;
+        if (unanswered.isEmpty()) {
             return;
         }
         if (!readingEchoed) {
@@ -222,8 +242,28 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             link.sendFrame(new SessionFrame.Renew(reading.leaderNanos()));
         }
         while (!unsent.isEmpty() && link.isWritable()) {
-            transmit(unsent.removeFirst());
+            WriteRequest<Q, R> request = unsent.removeFirst();
+            if (isOvertaken(request)) {
+                fail(request, overtaken());
+            } else {
+                transmit(request);
+            }
         }
+    }
+
+    private boolean isOvertaken(WriteRequest<Q, R> request) {
+        return missedNanos != null
+                && request.askedNanos != null
+                && missedNanos - request.askedNanos > WriteLease.TERM.toNanos()
+                && !request.sent
+                && request.commits();
+    }
+
+    private SqlError overtaken() {
+        return new SqlError(
+                SqlState.CANNOT_CONNECT_NOW,
+                "this gateway was out of touch with " + leader + " while later commits went ahead",
+                "Nothing was committed. It is safe to try again.");
     }
 
     /** After a pause or a cut, the sockets get another look first: clients may have left meanwhile. */
@@ -357,10 +397,20 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
 
         @Override
-        public void onReading(long leaderNanos) {
+        public void onReading(long leaderNanos, @Nullable Long lastCommitNanos) {
             // The clock is read first. Otherwise a pause just after the check would end no silence.
             Reading latest = new Reading(leaderNanos, env.nanoTime());
             boolean endsSilence = reading == null || isStale(reading);
+            if (latest.receivedNanos() - heardNanos >= WriteLease.TERM.toNanos()) {
+                isReturning = true;
+                if (reading != null) {
+                    awaitNewerReadings();
+                }
+            }
+            heardNanos = latest.receivedNanos();
+            if (isReturning && lastCommitNanos != null) {
+                missedNanos = latest.receivedNanos() - (leaderNanos - lastCommitNanos);
+            }
             reading = latest;
             readingEchoed = false;
             if (endsSilence) {
@@ -372,6 +422,17 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             } else {
                 sendWaitingSoon();
             }
+        }
+
+        /** In a session that has outlasted a silence, the first readings are those that were held up. */
+        private void awaitNewerReadings() {
+            holds++;
+            env.schedule(
+                    CATCHING_UP,
+                    () -> env.afterNextPoll(() -> {
+                        holds--;
+                        sendWaiting();
+                    }));
         }
 
         @Override

@@ -23,6 +23,10 @@ public abstract class WriteRequest<Q, R> {
 
     Timer deadline = () -> {};
 
+    /** When its client asked for it, if it has one. */
+    @Nullable
+    Long askedNanos;
+
     /** The leaders that it has been sent to, in order. */
     private final List<Tenure> leaders = new ArrayList<>(1);
 
@@ -35,6 +39,11 @@ public abstract class WriteRequest<Q, R> {
     /** The leaders before this one that it has been sent to, without an answer. */
     final List<Tenure> leadersBesides(Tenure leader) {
         return leaders.stream().filter(each -> !each.equals(leader)).toList();
+    }
+
+    /** Says when its client asked for it. Call it before the turn ends in which it is sent. */
+    public final void askedAt(@Nullable Long nanos) {
+        askedNanos = nanos;
     }
 
     /** Whether running it may change the log. */

@@ -10,7 +10,7 @@ public interface WriterLink<R> extends Link<R> {
     /** The writer, which has one session at most with this leadership. */
     long writer();
 
-    /** Whether the writer can't yet have told anybody that it has given up on a commit that it has not taken back. */
+    /** Whether the writer can't yet have told anybody that it has given up on a commit that it has not taken back. Ask only for a commit that is due. */
     boolean isLeased();
 
     /**

@@ -52,6 +52,11 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     @Override
+    public void notePause() {
+        primary.notePause();
+    }
+
+    @Override
     public int unanswered() {
         return primary.unanswered();
     }

@@ -54,6 +54,7 @@ final class RemoteTransaction implements Transaction {
     private long keptSteps;
 
     private @Nullable TransactionId id;
+    private @Nullable Long askedNanos;
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
@@ -89,6 +90,11 @@ final class RemoteTransaction implements Transaction {
     public void identify(TransactionId known) {
         id = known;
         hasWrites = true;
+    }
+
+    @Override
+    public void askedAt(@Nullable Long nanos) {
+        askedNanos = nanos;
     }
 
     long patienceNanos() {
@@ -372,6 +378,7 @@ final class RemoteTransaction implements Transaction {
                 keptSteps == 0 && patienceNanos == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
         WriterProtocol.Then unlessCommitted = isShort ? WriterProtocol.Then.DISCARD : WriterProtocol.Then.KEEP;
         inFlight = writer.send(this, keptSteps, steps, commits ? WriterProtocol.Then.COMMIT : unlessCommitted);
+        inFlight.askedAt(askedNanos);
     }
 
     /** The caller may yet roll back to a mark and go on, having learnt something of the data from this error. */

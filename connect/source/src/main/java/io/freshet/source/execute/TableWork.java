@@ -124,11 +124,6 @@ final class TableWork {
         return fence;
     }
 
-    /** Whether its changes are to wait behind its fence for the catalog. */
-    boolean isHeld() {
-        return fence != null && fence.notes().joint() != 0;
-    }
-
     void setFence(TableDef definition) {
         fence = definition;
     }

@@ -169,13 +169,15 @@ public final class Workspace {
     /** One of its {@link #fences}. */
     public @Nullable TableDef fenceOf(long tableId) {
         TableWork work = find(tableId);
-        return work == null ? null : work.fence();
+        return work == null ? null : fenceOf(work);
     }
 
     /** Whether it restarts the serial numbers of a table whose changes are to be held, which a fence can't hold with them. */
     public boolean holdsRestart() {
         for (TableWork work : tables) {
-            if (work.isHeld() && work.numbering().restarts()) {
+            if (isHeld(work)
+                    && !work.shape().definition().isTentative()
+                    && work.numbering().restarts()) {
                 return true;
             }
         }
@@ -187,7 +189,7 @@ public final class Workspace {
         long rows = 0;
         long bytes = 0;
         for (TableWork work : tables) {
-            if (work.isHeld()) {
+            if (isHeld(work)) {
                 rows += work.loggedRows();
                 bytes += work.loggedBytes();
             }
@@ -199,7 +201,7 @@ public final class Workspace {
     public List<TableDef> fences() {
         List<TableDef> fences = new ArrayList<>(0);
         for (TableWork work : tables) {
-            TableDef fence = work.fence();
+            TableDef fence = fenceOf(work);
             if (fence != null) {
                 fences.add(fence);
             }
@@ -210,7 +212,7 @@ public final class Workspace {
     /** The ids of the tables that were emptied. */
     public long[] emptiedTables() {
         return tables.stream()
-                .filter(work -> work.overlay().hidesTable() && !work.isHeld())
+                .filter(work -> work.overlay().hidesTable() && !isHeld(work))
                 .mapToLong(work -> work.table().id())
                 .toArray();
     }
@@ -218,9 +220,9 @@ public final class Workspace {
     /** The net changes that no fence is to hold. Nothing may touch the workspace or what it covers until they have all been read. */
     public NetChanges changes() {
         for (TableWork work : tables) {
-            if (work.isHeld()) {
+            if (isHeld(work)) {
                 return new NetChanges(
-                        tables.stream().filter(each -> !each.isHeld()).toList());
+                        tables.stream().filter(each -> !isHeld(each)).toList());
             }
         }
         return new NetChanges(tables);
@@ -295,6 +297,18 @@ public final class Workspace {
         if (!restores) {
             context.checkWritten(byteSize());
         }
+    }
+
+    /** A new table's rows are held with the others only if all are few. Otherwise they are committed, and nobody sees them yet. */
+    private @Nullable TableDef fenceOf(TableWork work) {
+        TableDef fence = work.fence();
+        return fence == null || (fence.isTentative() && !isSmall()) ? null : fence;
+    }
+
+    /** Whether a table's changes are to wait behind its fence for the catalog. */
+    private boolean isHeld(TableWork work) {
+        TableDef fence = fenceOf(work);
+        return fence != null && fence.notes().joint() != 0;
     }
 
     private @Nullable TableWork find(long tableId) {

@@ -178,8 +178,8 @@ final class Committer {
 
     /** Takes a table's definition from the catalog. If that has committed a joint transaction, its rows of every table land first, as one. */
     void learn(TableDef table) {
-        long joint = table.notes().joint();
-        if (definitions.decides(table) && definitions.notes(table.id()).joint() == joint) {
+        long joint = definitions.commits(table);
+        if (joint != 0) {
             RowBuilder landing = new RowBuilder();
             for (Table each : context.database().tables()) {
                 TableNotes notes = definitions.notes(each.id());

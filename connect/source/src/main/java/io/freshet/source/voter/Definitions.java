@@ -61,8 +61,14 @@ final class Definitions {
 
     /** Whether this definition of the catalog's ends a fence that holds rows. */
     boolean decides(TableDef table) {
-        TableDef known = latest(table.id());
+        TableDef known = logged(table.id());
         return known != null && known.notes().joint() != 0 && known.generation() < table.generation();
+    }
+
+    /** The joint transaction whose held rows this definition of the catalog's shows to be committed, or 0. A new table does by being there. */
+    long commits(TableDef table) {
+        long joint = notes(table.id()).joint();
+        return decides(table) && (latest(table.id()) == null || table.notes().joint() == joint) ? joint : 0;
     }
 
     void forget(long table) {
@@ -80,7 +86,7 @@ final class Definitions {
         if (known == null || known.generation() <= table.fenced().generation()) {
             notes = notes.withJoint(table.notes().joint(), table.notes().held());
         }
-        proposer.proposeLast(merge(table.fenced(), notes), () -> {});
+        proposer.proposeLast(merge(table.isTentative() ? table : table.fenced(), notes), () -> {});
     }
 
     /** A new primary goes on after all that was reserved. */

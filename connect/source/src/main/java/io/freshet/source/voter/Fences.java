@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tables whose DDL has passed this source, and may or may not have committed in the catalog. Nothing can tell which
  * plans are still valid, so requests on such a table wait for the news. If its gateway brings none, the controller is asked.
- * It is also asked about tentative tables, whose rows are committed ahead of the catalog. No request waits for those.
+ * It is also asked about tentative tables, whose rows are committed ahead of the catalog. No request waits for those,
+ * unless their rows are held.
  */
 final class Fences {
     private static final Duration PERIOD = Duration.ofMillis(250);
@@ -132,6 +133,9 @@ final class Fences {
             lift(table.id());
         } else if (table.isTentative()) {
             tentative.put(table.id(), new Tentative(table, 0));
+            if (table.notes().joint() != 0) {
+                up.putIfAbsent(table.id(), new Fence(table));
+            }
         } else if (!table.isFenced()) {
             lift(table.id());
         } else if (fence == null || fence.table.generation() < table.generation()) {

@@ -3,9 +3,11 @@ package io.freshet.gateway.async;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,5 +132,14 @@ public final class Futures {
                 yield new SqlError(SqlState.INTERNAL_ERROR, "internal error: the gateway's log has the details");
             }
         };
+    }
+
+    /** Takes a step for each item, one after the other, until one fails. */
+    public static <T> CompletableFuture<Done> inTurn(Collection<T> items, Function<T, CompletableFuture<?>> step) {
+        CompletableFuture<Done> all = done();
+        for (T item : items) {
+            all = all.thenCompose(before -> step.apply(item).thenApply(_ -> before));
+        }
+        return all;
     }
 }

@@ -35,9 +35,22 @@ public final class Job {
     private @Nullable Map<Class<?>, Object> locals;
     private @Nullable Runnable whenHeldUp;
 
+    private final @Nullable Long askedNanos;
+
+    /** A job that no client has asked for. */
     public Job(Env env) {
+        this(env, null);
+    }
+
+    public Job(Env env, @Nullable Long askedNanos) {
+        this.askedNanos = askedNanos;
         this.env = env;
         this.turnStart = env.nanoTime();
+    }
+
+    /** The earliest that its client's request may have reached this machine. */
+    public @Nullable Long askedNanos() {
+        return askedNanos;
     }
 
     /** The memory that the job holds. Any thread may add to it, and it is given back when the job is cancelled. */

@@ -12,6 +12,7 @@ import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.Write;
 import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.KeyLink;
 import io.freshet.plan.read.Wanted;
@@ -41,6 +42,10 @@ public final class CompiledQuery {
 
     final Bound.Select select;
     final List<Input> inputs = new ArrayList<>();
+
+    /** The table whose present rows an upsert combines with the query's, if it does. They must be of the same moment. */
+    final List<Input.Table> consulted = new ArrayList<>(0);
+
     final Evaluator offset;
     final Evaluator limit;
 
@@ -101,12 +106,44 @@ public final class CompiledQuery {
 
     /** The same query, but no source or mirror gets a condition that reads one of these parameters, as it might look for its value. */
     public CompiledQuery testingHere(BitSet parameters) {
-        return new CompiledQuery(select, catalog, isStored(), parameters);
+        return like(select, parameters);
     }
 
     /** Another query over the same inputs. */
     public CompiledQuery of(Bound.Select other) {
-        return new CompiledQuery(other, catalog, isStored(), testedHere);
+        return like(other, testedHere);
+    }
+
+    /** Compiles the query for whose rows a write is run. */
+    public static CompiledQuery feeding(Write write, Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
+        CompiledQuery query = new CompiledQuery(select, catalog, stored);
+        BitSet read = presentColumns(write);
+        if (!read.isEmpty()) {
+            query.consulted.add((Input.Table)
+                    query.input(new Leaf(new Plan.TableScan(write.table()), Exprs.TRUE, read, Wanted.ALL)));
+        }
+        return query;
+    }
+
+    /** The columns that ON CONFLICT reads of the row that is there. */
+    private static BitSet presentColumns(Write write) {
+        return switch (write) {
+            case Write.Returning returning -> presentColumns(returning.write());
+            case Write.Upsert upsert ->
+                plus(
+                                Exprs.columns(upsert.where()),
+                                upsert.assignments().stream()
+                                        .map(Write.Assignment::value)
+                                        .toList())
+                        .get(0, upsert.table().columns().size());
+            default -> new BitSet();
+        };
+    }
+
+    private CompiledQuery like(Bound.Select other, BitSet parameters) {
+        CompiledQuery query = new CompiledQuery(other, catalog, isStored(), parameters);
+        query.consulted.addAll(consulted);
+        return query;
     }
 
     /** A plan outlives the transaction that it was compiled in, so that is not asked again. */

@@ -34,6 +34,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
@@ -51,6 +52,9 @@ final class InputReader {
 
     private final List<Input.View> views;
     private final List<Input.Table> tables;
+
+    /** The rows that the statement's write will combine with the query's, if those come from anywhere but their primary. */
+    private final List<Input.Table> consulted;
 
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private @Nullable String primary;
@@ -80,6 +84,10 @@ final class InputReader {
         this.inputs = query.inputs;
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
+        this.consulted = query.consulted.stream()
+                .filter(own -> !views.isEmpty()
+                        || tables.stream().anyMatch(table -> !table.source().equals(own.source())))
+                .toList();
         this.primary = choosePrimary();
     }
 
@@ -104,6 +112,9 @@ final class InputReader {
     }
 
     private @Nullable String choosePrimary() {
+        if (!consulted.isEmpty()) {
+            return consulted.getFirst().source();
+        }
         if (tables.isEmpty()) {
             return null;
         }
@@ -184,8 +195,9 @@ final class InputReader {
             if (reads == 0 || (isOneView && shared == null)) {
                 return openAll(fromPrimary, null);
             }
-            List<Input.Table> beside =
-                    tables.stream().filter(fromPrimary::containsKey).toList();
+            List<Input.Table> beside = Stream.concat(
+                            tables.stream().filter(fromPrimary::containsKey), consulted.stream())
+                    .toList();
             beside.forEach(table -> sources.add(table.source()));
             PrimaryAtMoment agreement = new PrimaryAtMoment(
                     cluster, job, scope, beside.stream().map(this::readOf).toList());
@@ -228,9 +240,9 @@ final class InputReader {
         }
     }
 
-    /** Holds the answers back until they are known to agree with the transaction's earlier ones from the same sources. */
+    /** Holds the answers back until they are known to agree with the transaction's earlier ones. */
     private CompletableFuture<List<Answer>> requireOneState(List<Answer> answers) {
-        Snapshot snapshot = tables.isEmpty() ? null : scope.snapshot();
+        Snapshot snapshot = tables.isEmpty() && views.isEmpty() ? null : scope.snapshot();
         if (snapshot == null) {
             return CompletableFuture.completedFuture(answers);
         }
@@ -251,16 +263,13 @@ final class InputReader {
         if (mixed == null) {
             return Futures.done();
         }
-        // Of the source that it writes to, the primary has checked every answer, and gives all the later ones.
-        List<Input.Table> unwritten =
-                tables.stream().filter(table -> !scope.writesTo(table.source())).toList();
-        unwritten.stream().filter(this::isReadAtPrimary).map(this::readOf).forEach(mixed::addAtPrimary);
-        CompletableFuture<Done> checked = Futures.done();
-        for (String source :
-                unwritten.stream().map(Input.Table::source).distinct().toList()) {
-            checked = checked.thenCompose(_ -> mixed.check(job, scope, source, snapshot.pinned()));
+        if (!views.isEmpty()) {
+            mixed.addUnrepeatable();
         }
-        return checked;
+        // A statement with several kinds of input has shown that they all held at the moment.
+        boolean isAtPresent = views.isEmpty() && tables.stream().allMatch(this::isReadAtPrimary);
+        tables.forEach(table -> mixed.add(readOf(table), isAtPresent));
+        return mixed.check(job, scope, isAtPresent ? primary : null, snapshot.pinned());
     }
 
     /** The catalog is no older than the moment, so it knows of each copy of a PostgreSQL table that had ended by then. */
@@ -294,6 +303,8 @@ final class InputReader {
             }
             reads.add(new Operation.Read(scan, Constants.encode(bindings), bindings.nowMicros()));
         }
+        consulted.forEach(table ->
+                reads.add(new Operation.Read(table.scan(), Constants.encode(bindings), bindings.nowMicros(), true)));
         return scope.read(job, primary, reads).thenApply(results -> {
             Map<Input, List<RowBatch>> rows = new HashMap<>();
             for (int i = 0; i < own.size(); i++) {
@@ -363,6 +374,9 @@ final class InputReader {
     }
 
     private CompletableFuture<ViewRows> readView(Input.View input, Expr values, Snapshot.@Nullable Pinned at) {
+        if (at == null && cluster.catalog().replacements().isLeftBehind(input.view())) {
+            return job.sleep(Snapshot.RETRY_DELAY).thenCompose(_ -> readView(input, values, null));
+        }
         return job.evaluate(() -> Conditions.narrowed(Constants.fixViewFilter(input.filter(), bindings), values))
                 // Reads that reach the mirror together share one confirmation.
                 .thenCompose(filter -> job.withOthers().thenApply(_ -> filter))

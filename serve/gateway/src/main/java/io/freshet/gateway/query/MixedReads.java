@@ -1,23 +1,27 @@
 package io.freshet.gateway.query;
 
+import io.freshet.core.Check;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Claim;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a repeatable transaction to one state of a source that it reads both at the primary and, at its moment, at the
- * replicas. Either the primary's answers all held at the moment too, or the replicas' answers all hold still.
+ * Keeps all of a repeatable transaction's reads to one real state, though primaries answer at the present, and views and replicas at
+ * its moment. Either the primaries' answers all held at the moment too, or every answer holds still. Only tables of built-in sources
+ * can be shown to hold still.
  */
 public final class MixedReads implements AutoCloseable {
     private static final long MAX_BYTES = 4 << 20;
@@ -27,10 +31,15 @@ public final class MixedReads implements AutoCloseable {
     private final BiFunction<Job, String, CompletableFuture<Done>> checkReplicaReads;
 
     /** By source, the reads at the primary that have not been shown to hold at the moment. */
-    private final Map<String, Set<TableRead>> unproven = new HashMap<>();
+    private final Map<String, Set<TableRead>> unproven = new TreeMap<>();
 
     /** The sources whose primaries have given other answers than those. */
     private final Set<String> unlisted = new HashSet<>();
+
+    /** For each built-in source that has been read, its latest read. */
+    private final Map<String, TableRead> latest = new TreeMap<>();
+
+    private boolean hasUnrepeatable;
 
     private final Claim memory = new Claim();
     private long bytes;
@@ -45,9 +54,20 @@ public final class MixedReads implements AutoCloseable {
         this.checkReplicaReads = checkReplicaReads;
     }
 
-    void addAtPrimary(TableRead read) {
+    /** Notes a read at the moment that no primary can repeat. */
+    void addUnrepeatable() {
+        hasUnrepeatable = true;
+    }
+
+    /** @param isAtPresent false if it is known to have held at the moment */
+    void add(TableRead read, boolean isAtPresent) {
         String source = read.input().source();
-        if (unlisted.contains(source) || unproven.getOrDefault(source, Set.of()).contains(read)) {
+        if (cluster.catalog().followed(source).isPresent()) {
+            addUnrepeatable();
+            return;
+        }
+        latest.put(source, read);
+        if (!isAtPresent || unproven.getOrDefault(source, Set.of()).contains(read)) {
             return;
         }
         long wanted = bytes + read.byteSize();
@@ -66,24 +86,53 @@ public final class MixedReads implements AutoCloseable {
     }
 
     /**
-     * Fails with 40001 unless all answers of the source so far fit one state of it.
+     * Fails with 40001 unless all answers so far fit one state.
      *
+     * @param vouched the source whose primary has just answered, if that is all that the statement read
      * @param at the transaction's moment, if it has one
      */
-    CompletableFuture<Done> check(Job job, ReadScope scope, String source, Snapshot.@Nullable Pinned at) {
-        if (at == null || !atReplicas.hasUnchecked(source)) {
+    CompletableFuture<Done> check(Job job, ReadScope scope, @Nullable String vouched, Snapshot.@Nullable Pinned at) {
+        if (unproven.isEmpty() && unlisted.isEmpty()) {
             return Futures.done();
         }
-        if (unlisted.contains(source)) {
+        if (at != null && hasUnrepeatable) {
+            // Answers that were too many to list came before the moment, so it must do that they hold after it too.
+            List<String> doubtful =
+                    latest.keySet().stream().filter(unlisted::contains).toList();
+            return proveAtMoment(job, scope, at)
+                    .thenCompose(_ -> Futures.inTurn(doubtful, source -> requireStill(job, scope, source, vouched)));
+        }
+        List<String> sources = List.copyOf(latest.keySet());
+        if (at == null || !unlisted.isEmpty() || sources.stream().noneMatch(atReplicas::hasUnchecked)) {
+            return Futures.inTurn(sources, source -> requireStill(job, scope, source, vouched));
+        }
+        // This proof comes first because the other gives the primaries more to watch. A cancel fails both.
+        return proveAtMoment(job, scope, at)
+                .exceptionallyCompose(
+                        _ -> Futures.inTurn(sources, source -> requireStill(job, scope, source, vouched)));
+    }
+
+    private CompletableFuture<?> requireStill(Job job, ReadScope scope, String source, @Nullable String vouched) {
+        if (atReplicas.hasUnchecked(source)) {
             return checkReplicaReads.apply(job, source);
         }
-        // This proof comes first because the other gives the primary more to watch. A cancel fails both.
-        return Futures.attempt(() -> proveAtMoment(job, scope, source, at))
-                .exceptionallyCompose(_ -> checkReplicaReads.apply(job, source));
+        return source.equals(vouched)
+                ? Futures.done()
+                : PrimaryAtMoment.vouch(job, scope, Check.notNull(latest.get(source), "a read"));
+    }
+
+    private CompletableFuture<Done> proveAtMoment(Job job, ReadScope scope, Snapshot.Pinned at) {
+        return Futures.inTurn(List.copyOf(unproven.keySet()), source -> proveAtMoment(job, scope, source, at));
     }
 
     private CompletableFuture<Done> proveAtMoment(Job job, ReadScope scope, String source, Snapshot.Pinned at) {
         List<TableRead> reads = List.copyOf(unproven.getOrDefault(source, Set.of()));
+        if (!at.moment().frontier().has(source)) {
+            scope.noteAbsent(source);
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "this transaction's moment lacks source \"" + source + "\", which did not answer");
+        }
         reads.forEach(read -> at.requireSameNames(read.input(), cluster.catalog()));
         return new PrimaryAtMoment(cluster, job, scope, reads)
                 .check(at.moment())

@@ -65,14 +65,18 @@ final class PrimaryAtMoment {
                 });
     }
 
-    /** Any request fails if an earlier answer of the transaction would now be different. */
     private CompletableFuture<?> vouch(TableRead like) {
+        isRefused = true;
+        return vouch(job, scope, like).thenRun(() -> isRefused = false);
+    }
+
+    /** Any request fails if an earlier answer of the transaction, from that read's source, would now be different. */
+    static CompletableFuture<?> vouch(Job job, ReadScope scope, TableRead like) {
         TableDef table = like.table();
         Operation.Scan nothing = new Operation.Scan(table, Exprs.FALSE, List.of(), 0);
         Operation read = new Operation.Read(
                 nothing, Constants.encode(like.bindings()), like.bindings().nowMicros());
-        isRefused = true;
-        return scope.read(job, table.source(), List.of(read)).thenRun(() -> isRefused = false);
+        return scope.read(job, table.source(), List.of(read));
     }
 
     private CompletableFuture<?> requireUntouched(ReplicaScan scan, long head) {

@@ -321,11 +321,13 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frontend.Request request) {
+        session.inbox.noteArrival(session.server.pauses().lookedNanos());
         session.inbox.add(request);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        session.inbox.noteEndOfRead();
         if (!quick.isRunning() && !startsQuickCommit()) {
             session.inbox.announce();
         }

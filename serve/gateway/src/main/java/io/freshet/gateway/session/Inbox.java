@@ -30,10 +30,25 @@ final class Inbox {
     private final Claim memory = new Claim();
     private long bytes;
     private int syncs;
+    private @Nullable Long arrivedNanos;
+
+    /** Whether the last read ended inside a message, so that what follows may be as old. */
+    private boolean isContinued;
+
+    private boolean followsABacklog;
 
     Inbox(Channel channel) {
         this.channel = channel;
         this.decoder = channel.pipeline().get(FrontendDecoder.class);
+    }
+
+    /** Call it before a message of the client's is added, with the earliest that it may have reached the socket. */
+    void noteArrival(long nanos) {
+        if (arrivedNanos == null || (waiting.isEmpty() && !(isContinued && followsABacklog))) {
+            arrivedNanos = nanos;
+            followsABacklog = false;
+        }
+        followsABacklog |= bytes >= BACKLOG_BYTES;
     }
 
     void add(Frontend.Request request) {
@@ -42,6 +57,16 @@ final class Inbox {
         if (!memory.tryResize(bytes) || bytes > CAPACITY_BYTES) {
             channel.config().setAutoRead(false);
         }
+    }
+
+    void noteEndOfRead() {
+        isContinued = decoder.hasBufferedInput();
+    }
+
+    /** The earliest that the messages may have arrived, since it last ran dry. */
+    @Nullable
+    Long arrivedNanos() {
+        return arrivedNanos;
     }
 
     /** Has these taken again, ahead of all others. */

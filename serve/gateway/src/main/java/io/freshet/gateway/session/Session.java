@@ -116,7 +116,7 @@ final class Session {
 
     /** Starts the job that a cancel request or the session's end stops, until it is {@linkplain #finish finished}. */
     Job begin() {
-        Job job = new Job(cluster.env());
+        Job job = new Job(cluster.env(), inbox.arrivedNanos());
         running = job;
         if (ended != null) {
             job.cancel(ended);

@@ -23,7 +23,8 @@ public record SqlServer(
         Users users,
         SessionDirectory directory,
         Optional<ClientTls> tls,
-        Ticks ticks) {
+        Ticks ticks,
+        Pauses pauses) {
     /** Where a frequent writer and a frequent reader belong just now, given a number of their own. */
     public record Places(IntFunction<SqlServer> writers, IntFunction<SqlServer> readers) {}
 
@@ -50,7 +51,8 @@ public record SqlServer(
                 users,
                 directory,
                 tls,
-                new Ticks(tick, cluster.env().nanoTime()));
+                new Ticks(tick, cluster.env().nanoTime()),
+                new Pauses(cluster));
     }
 
     /** Takes a new connection, and keeps it. */

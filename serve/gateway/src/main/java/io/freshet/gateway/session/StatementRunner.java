@@ -66,6 +66,8 @@ final class StatementRunner {
         Supplier<CompletableFuture<Result>> run =
                 () -> session.cluster.withCurrentCatalog(job, () -> planAndRun(job, invocation));
         if (statement.isDefinition()) {
+            // From now on the writer notices if this gateway is cut off.
+            var _ = session.cluster.catalogWriter();
             // DDL is checked against the newest catalog, or IF EXISTS could skip what another gateway has just made.
             return session.transactions.withoutConflict(
                     job,

@@ -47,7 +47,9 @@ public record Planned(
                 literalZone,
                 prepared,
                 new Shape(prepared.parameterTypes(), columns(prepared.statement())),
-                select == null ? null : new CompiledQuery(select, catalog, stored),
+                prepared.statement() instanceof Bound.ModifyEach modify
+                        ? CompiledQuery.feeding(modify.write(), modify.rows(), catalog, stored)
+                        : select == null ? null : new CompiledQuery(select, catalog, stored),
                 Needs.all(prepared));
     }
 

@@ -71,6 +71,6 @@ public record Caller(
     }
 
     Catalog catalog() {
-        return transaction.get().catalog();
+        return transaction.get().catalog().withCommittedViews();
     }
 }

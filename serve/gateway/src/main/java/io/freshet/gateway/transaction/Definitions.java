@@ -3,6 +3,7 @@ package io.freshet.gateway.transaction;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -48,8 +49,8 @@ public final class Definitions {
 
     private final List<Operation.Fence> fences = new ArrayList<>();
 
-    /** The tables whose fences held rows, as the commit has left them. */
-    private List<TableDef> holding = List.of();
+    /** Whether the source has heard of the commit, for each table whose fence held rows. */
+    private CompletableFuture<List<Boolean>> landed = CompletableFuture.completedFuture(List.of());
 
     /** The new tables that may have rows at their source before the catalog has them. */
     private List<TableDef> filled = List.of();
@@ -253,7 +254,7 @@ public final class Definitions {
         return sources.settle(job)
                 .thenCompose(_ -> landInputs(job))
                 .thenCompose(_ -> isJoint || !CatalogChange.onlyReplace(changes)
-                        ? prepared.fill(job, replaced.requests())
+                        ? prepared.fill(job, replaced.requests(), visible)
                         : Futures.done())
                 // Only the controller can lift a fence, so none goes up on a table in use while it is away.
                 .thenCompose(_ -> isJoint
@@ -274,10 +275,9 @@ public final class Definitions {
         if (defined.isEmpty()) {
             return Futures.done();
         }
-        Set<Long> read = new HashSet<>();
-        visible.withDependencies(defined)
-                .forEach(view -> read.addAll(view.plan().scannedIds()));
-        return cluster.jointCommits().land(job, base, table -> read.contains(table.id()));
+        Set<String> read = new HashSet<>();
+        defined.forEach(view -> read.addAll(view.sources()));
+        return cluster.jointCommits().land(job, base, table -> read.contains(table.source()));
     }
 
     /**
@@ -297,10 +297,15 @@ public final class Definitions {
         if (!written.tables().isEmpty()) {
             List<Long> read = new ArrayList<>(sources.readAtTarget());
             fences.forEach(fence -> read.remove(Long.valueOf(fence.table().id())));
+            long joint = cluster.env().random().nextLong(1, Long.MAX_VALUE);
             sources.holdAtCommit(
-                    written.fences(base, read, cluster.env().random().nextLong(1, Long.MAX_VALUE))
+                    Stream.concat(written.fences(base, read, joint), fencesOfNewTables(joint))
                             .toList(),
-                    fences::add);
+                    raised -> {
+                        if (!raised.table().isTentative()) {
+                            fences.add(raised);
+                        }
+                    });
         }
         Map<String, List<Operation>> bySource = new TreeMap<>();
         for (Operation.Fence fence : fences) {
@@ -309,6 +314,15 @@ public final class Definitions {
         }
         return altered.checkNewTables(job, sources)
                 .thenCompose(_ -> bySource.isEmpty() ? Futures.done() : sources.prepare(job, bySource));
+    }
+
+    /** With these the rows all get one position. A view of the transaction's own starts at its commit, so the rows that it reads can't wait. */
+    private Stream<Operation.Fence> fencesOfNewTables(long joint) {
+        return filled.stream()
+                .flatMap(table -> visible.table(table.id()).stream())
+                .filter(table -> ClusterVersion.spoken() >= 6
+                        && visible.dependents(table.id()).isEmpty())
+                .map(table -> new Operation.Fence(table, null, joint));
     }
 
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
@@ -326,10 +340,11 @@ public final class Definitions {
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> {
                     prepared.forget();
-                    holding = fences.stream()
+                    landed = Futures.all(fences.stream()
                             .filter(fence -> fence.joint() != null)
                             .flatMap(fence -> changed.table(fence.table().id()).stream())
-                            .toList();
+                            .map(table -> cluster.writer(table.source()).tell(new Operation.Alter(table)))
+                            .toList());
                     return altered.announce(job, changed, filled);
                 })
                 .thenCompose(_ -> awaitViewsGone(job))
@@ -374,9 +389,7 @@ public final class Definitions {
 
     /** After the commit of a joint transaction, gives a position that has its rows. */
     CompletableFuture<Long> land(Job job, String source) {
-        return Futures.attempt(() -> job.await(Futures.all(holding.stream()
-                        .map(table -> cluster.writer(source).tell(new Operation.Alter(table)))
-                        .toList())))
+        return Futures.attempt(() -> job.await(landed))
                 .thenCompose(told ->
                         cluster.summary(job, source).thenApply(summary -> summary.filter(_ -> !told.contains(false))))
                 .exceptionally(_ -> Optional.empty())
@@ -401,6 +414,7 @@ public final class Definitions {
             Consumer<List<String>> onUnreached) {
         job.checkpoint();
         CatalogWriter.Commit commit = cluster.catalogWriter().commit(changes, id);
+        commit.askedAt(job.askedNanos());
         job.onCancel(commit::cancel);
         return commit.version()
                 .whenComplete((_, _) -> onUnreached.accept(commit.unreached()))

@@ -35,8 +35,8 @@ final class PreparedViews {
         this.cluster = cluster;
     }
 
-    /** Waits until those of the definitions are current that need nothing else of their transaction. */
-    CompletableFuture<Done> fill(Job job, Collection<ViewDef> definitions) {
+    /** Waits until those of the definitions are current that need nothing else of their transaction, which leaves the catalog {@code after}. */
+    CompletableFuture<Done> fill(Job job, Collection<ViewDef> definitions, Catalog after) {
         Catalog committed = cluster.catalog();
         List<ViewDef> possible = definitions.stream()
                 .filter(view -> canRunIn(committed, view))
@@ -45,7 +45,7 @@ final class PreparedViews {
         List<CatalogChange> changes =
                 possible.stream().map(CatalogChange.ReplaceView::new).collect(Collectors.toCollection(ArrayList::new));
         changes.add(new CatalogChange.PrepareViews());
-        if (ClusterVersion.spoken() < 6 || possible.isEmpty() || !accepts(committed, changes)) {
+        if (ClusterVersion.spoken() < 6 || possible.isEmpty() || !isOfUse(committed, changes, after)) {
             return Futures.done();
         }
         requests = possible;
@@ -96,10 +96,14 @@ final class PreparedViews {
                                 .isPresent());
     }
 
-    private static boolean accepts(Catalog committed, List<CatalogChange> changes) {
+    /** A dependent that the transaction drops, or gives a query that can't run yet, would get a draft that may never be current. */
+    private static boolean isOfUse(Catalog committed, List<CatalogChange> changes, Catalog after) {
         try {
-            var _ = committed.apply(changes);
-            return true;
+            return committed.apply(changes).replacements().drafts().stream()
+                    .filter(draft -> committed.view(draft.id()).isEmpty())
+                    .allMatch(draft -> after.viewOfRelation(draft.relation())
+                            .filter(view -> view.sql().equals(draft.sql()))
+                            .isPresent());
         } catch (SqlException _) {
             return false;
         }

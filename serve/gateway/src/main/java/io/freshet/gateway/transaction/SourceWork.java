@@ -27,7 +27,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction does at the sources' primaries: writes to one of them, and reads of any. */
@@ -94,6 +93,8 @@ public final class SourceWork {
         if (target != null && !source.equals(target)) {
             mixedReads().addUnlisted(target);
         }
+        // From now on the writer notices if this gateway is cut off.
+        var _ = cluster.writer(source);
         target = source;
         tied = true;
     }
@@ -219,12 +220,13 @@ public final class SourceWork {
 
     /** Runs what DDL needs of each source, after all that was read there. It commits with the transaction's writes. */
     CompletableFuture<Done> prepare(Job job, Map<String, List<Operation>> bySource) {
-        return inTurn(settle(job), new TreeSet<>(bySource.keySet()), source -> {
-            requireCurrent(source);
-            prepared.add(source);
-            return (source.equals(target) ? Futures.done() : checkReplicaReads(job, source))
-                    .thenCompose(_ -> execute(job, source, bySource.getOrDefault(source, List.of())));
-        });
+        return settle(job)
+                .thenCompose(_ -> Futures.inTurn(new TreeSet<>(bySource.keySet()), source -> {
+                    requireCurrent(source);
+                    prepared.add(source);
+                    return (source.equals(target) ? Futures.done() : checkReplicaReads(job, source))
+                            .thenCompose(_ -> execute(job, source, bySource.getOrDefault(source, List.of())));
+                }));
     }
 
     /**
@@ -234,15 +236,6 @@ public final class SourceWork {
     void holdAtCommit(List<Operation.Fence> fences, Consumer<Operation.Fence> raised) {
         holding = fences;
         onHeld = raised;
-    }
-
-    private static CompletableFuture<Done> inTurn(
-            CompletableFuture<Done> start, Set<String> sources, Function<String, CompletableFuture<?>> step) {
-        CompletableFuture<Done> all = start;
-        for (String source : sources) {
-            all = all.thenCompose(done -> step.apply(source).thenApply(_ -> done));
-        }
-        return all;
     }
 
     /** Runs operations as a transaction of their own. */
@@ -260,8 +253,7 @@ public final class SourceWork {
         if (prepared.isEmpty()) {
             return commitTarget(job, implicit, id);
         }
-        return inTurn(
-                        Futures.done(),
+        return Futures.inTurn(
                         prepared,
                         source -> source.equals(target)
                                 ? Futures.done()
@@ -367,6 +359,7 @@ public final class SourceWork {
                     // A block may go on from a savepoint, so only a commit is stopped along with its job.
                     CompletableFuture<TransactionResult> answer = commit ? new CompletableFuture<>() : job.newWait();
                     if (commit) {
+                        transaction.askedAt(job.askedNanos());
                         transaction.commit(operations, answer::complete);
                         job.onCancel(transaction::cancel);
                     } else {

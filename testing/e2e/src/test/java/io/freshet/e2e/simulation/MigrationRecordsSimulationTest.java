@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.plan.Catalog;
+import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A tool records each migration in the migration's own transaction, under a serial key. */
 class MigrationRecordsSimulationTest {
     private static final List<String> VOTERS = List.of("a-1", "a-2", "a-3");
+    private static final String MOVE =
+            "CREATE TABLE a.saved (n int PRIMARY KEY); INSERT INTO a.saved VALUES (40); UPDATE a.total SET n = -40";
     private static final String COUNTS = """
             BEGIN READ ONLY; TABLE a.total;
             SELECT (SELECT count(*) FROM a.done) || ' ' || n || ' ' || (SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'm%') FROM a.total;
@@ -106,12 +109,69 @@ class MigrationRecordsSimulationTest {
     @Test
     void aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf() {
         start(1);
-        strand("CREATE TABLE a.saved (n int PRIMARY KEY); INSERT INTO a.saved VALUES (40); UPDATE a.total SET n = -40");
+        strand(MOVE);
         commitUnheard();
         succeed(two, "CREATE MATERIALIZED VIEW whole AS SELECT saved.n + total.n FROM a.saved, a.total");
         sim.network().heal();
 
         assertThat(succeed(two, "TABLE whole")).isEqualTo("0");
+    }
+
+    @Test
+    void theRowsOfNewAndOlderTablesHaveOnePosition() {
+        start(1);
+        succeed(one, MOVE);
+
+        assertThat(
+                        succeed(
+                                two,
+                                "SELECT count(*) || ' ' || count(DISTINCT position) FROM freshet.changes('a', 0, 99) WHERE new_row ->> 'n' <> '0'"))
+                .isEqualTo("2 1");
+    }
+
+    @Test
+    void aNewTableIsNotUsedWithoutItsHeldRows() {
+        start(1);
+        strand(MOVE);
+        commitUnheard();
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        two.query("INSERT INTO a.saved VALUES (40)", answers::add);
+        sim.runFor(ofSeconds(1));
+        sim.network().heal();
+        sim.runUntil(() -> !answers.isEmpty());
+
+        assertThat(answers.getFirst().state()).isEqualTo("23505");
+    }
+
+    @Test
+    void aViewThatIsMadeWithANewTableStartsWithItsRows() {
+        start(1);
+        strand(MOVE + "; CREATE MATERIALIZED VIEW seen AS TABLE a.saved");
+        sim.network().heal();
+        sim.runUntil(() -> gateways.catalog().view("seen").isPresent());
+
+        assertThat(succeed(two, "TABLE seen")).isEqualTo("40");
+    }
+
+    @Test
+    void aMigrationWhoseSwitchIsHeldUpHasItsPlaceAndIsListedWhole() {
+        start(1);
+        succeed(one, "CREATE TABLE a.later (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS TABLE a.later");
+        succeed(one, "CREATE TABLE a.last (id int PRIMARY KEY); SET statement_timeout = 1000");
+        sim.network().isolate(sim.config().names(Role.STORE));
+        String migration = """
+                ALTER TABLE a.later ADD tax int; CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT tax FROM a.later;
+                INSERT INTO a.done VALUES (1)""";
+        assertThat(one.run(migration).state()).isEqualTo("40003");
+        succeed(one, "INSERT INTO a.last VALUES (1)");
+
+        assertThat(succeed(two, "SELECT count(*) FROM a.done")).isEqualTo("1");
+        assertThat(succeed(two, "SELECT table_name FROM freshet.changes('a', 0, 99) ORDER BY position DESC LIMIT 1"))
+                .isEqualTo("last");
+        assertThat(succeed(two, "SELECT definition FROM pg_matviews WHERE matviewname = 'v'"))
+                .contains("tax");
+        assertThat(succeed(two, "SELECT statement FROM freshet.definitions WHERE statement LIKE 'CREATE MAT%.v AS%'"))
+                .contains("tax");
     }
 
     @Test

@@ -2,7 +2,11 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.config.Role;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,11 +63,20 @@ class MixedReadsSimulationTest {
 
     @Test
     void aRowThatHasChangedBackIsNotShownInBetween() {
-        succeed(ALONE + 1);
+        succeed(ALONE + "1");
         change(BUMP + 1);
-        succeed("TABLE ones");
+        List<String> workers = scenario.sim.config().names(Role.WORKER);
+        scenario.sim.network().isolate(workers);
+        change("INSERT INTO b.one VALUES (2)");
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        block.query("TABLE ones; " + JOINED + "1", answers::add);
+        scenario.sim.runFor(Duration.ofMillis(300));
         change("UPDATE a.kept SET v = 0");
-        conflict(JOINED + 1);
+        assertThat(answers).isEmpty();
+        scenario.sim.network().heal();
+        scenario.sim.runUntil(() -> !answers.isEmpty());
+
+        assertThat(answers.getFirst().state()).isEqualTo("40001");
     }
 
     @Test
@@ -142,9 +155,13 @@ class MixedReadsSimulationTest {
         succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; " + statements + "; COMMIT");
     }
 
-    @Test
-    void aWriteNeverJoinsATableWithAnOlderViewOfItsSource() {
-        String gap = "INSERT INTO a.notes SELECT v - sum FROM a.kept, total WHERE id = 1 RETURNING n";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO a.notes SELECT v - sum FROM a.kept, total WHERE id = 1 RETURNING n",
+                "INSERT INTO a.kept SELECT 1, sum FROM total ON CONFLICT (id) DO UPDATE SET v = kept.v - excluded.v RETURNING v"
+            })
+    void aWriteNeverJoinsATableWithAnOlderViewOfItsSource(String gap) {
         change("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM a.kept");
         succeed("TABLE total");
         change(BUMP + 1);
@@ -153,6 +170,26 @@ class MixedReadsSimulationTest {
 
         succeed(BUMP + 1);
         assertThat(succeed(gap)).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "INSERT INTO a.notes VALUES (1); "})
+    void aTableIsNotShownAheadOfAView(String write) {
+        succeed(write + "TABLE ones");
+        change(BUMP + 1);
+
+        assertThat(succeed(ALONE + "2")).isEqualTo("0");
+        conflict(ALONE + "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE ones", "TABLE b.one"})
+    void neitherAViewNorAnotherSourceIsShownAheadOfATable(String later) {
+        succeed(ALONE + "1");
+        change(BUMP + 1);
+        change("INSERT INTO b.one VALUES (2)");
+
+        conflict(later);
     }
 
     private void keepBumping() {

@@ -347,6 +347,18 @@ class ReplacementsSimulationTest {
         assertThat(succeed(one, SCHEMAS)).isEqualTo("0");
     }
 
+    @Test
+    void aMigrationDoesNotWaitForAViewThatItDrops() {
+        succeed(one, "CREATE TABLE b.rate (parts int PRIMARY KEY)");
+        succeed(one, "CREATE MATERIALIZED VIEW joined AS SELECT code FROM items, b.rate");
+        succeed(one, "TABLE joined");
+        sim.network().isolate("b-1", "b-2", "b-3");
+        sim.runFor(ofSeconds(6));
+        succeed(one, "DROP MATERIALIZED VIEW joined; " + DOUBLE_ITEMS);
+
+        assertThat(succeed(two, "TABLE total")).isEqualTo("200");
+    }
+
     private Catalog catalog() {
         return sim.node("gateway-1").instance(Clients.class).controller().catalog();
     }

@@ -48,6 +48,11 @@ public final class CatalogWriter {
         return send(new Commit(changes, known, false));
     }
 
+    /** See {@link LeaderWriter#notePause}. */
+    public void notePause() {
+        leader.notePause();
+    }
+
     /** Commits definitions of a backup, however big that makes the catalog. */
     Commit restore(List<CatalogChange> changes) {
         return send(new Commit(changes, null, true));

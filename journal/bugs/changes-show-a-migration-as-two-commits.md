@@ -1,0 +1,19 @@
+# `freshet.changes` showed a migration as two commits
+
+Script: `wrong/changes-show-a-migration-as-two-commits`. Suspected by a model testing writes, and shown by one that tried to break the fixes.
+
+**How it showed.** A transaction moved 40 from an older table into a new one. The two changes had two positions, and after the first the total was 140.
+
+**Cause.** A new table's rows were committed ahead of the catalog, and the older table's held until after it.
+
+**Fix.** The new tables' rows are held with the others, and requests on those tables wait. Any definition of the catalog's for a new table shows that its transaction committed, and lands them all.
+
+**Still open**, as `wrong/changes-show-a-big-migration-as-two-commits`, if the rows are over 2,048 or 512 kB in all, or a view of the same transaction reads the new table.
+
+| option | why not |
+| --- | --- |
+| Hold any number of rows | They are held in the table's logged definition, which is one entry. A source stages only one big transaction at a time, and would have to keep it through failovers while other big ones wait. |
+| Hold them for a table that a new view reads | The view starts at the catalog's commit, and would first show the table empty. |
+| Show the early rows at the landing's position | Only the source learns that position, and a reader of a later range has nothing that tells it to look back. |
+
+**Tests.** Three in `MigrationRecordsSimulationTest`, from `theRowsOfNewAndOlderTablesHaveOnePosition` on. **Cost.** It needs cluster version 6. A new view now lands the held rows of every table of its sources, and not only of those that it reads.

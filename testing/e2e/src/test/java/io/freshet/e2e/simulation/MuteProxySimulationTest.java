@@ -1,0 +1,104 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client that never hangs up stands for a proxy that keeps the connection of one that has gone, and has written elsewhere. */
+class MuteProxySimulationTest {
+    private static final String OLD = "UPDATE a.kept SET v = 'old'";
+
+    private final Scenario scenario = new Scenario(1);
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways = new SqlGateways(scenario);
+    private final SqlClient one = SqlClient.patient(sim, gateways, "gateway-1");
+    private final SqlClient proxy = SqlClient.patient(sim, gateways, "gateway-2");
+    private final List<SqlClient.Answer> answers = new ArrayList<>();
+
+    MuteProxySimulationTest() {
+        scenario.loaded = false;
+        succeed(one, "CREATE TABLE a.kept (id int PRIMARY KEY, v text); INSERT INTO a.kept VALUES (1, 'first')");
+        succeed(proxy, "SELECT 1");
+        sim.runFor(ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        true  | SELECT 1     | UPDATE a.kept SET v = 'old'
+        true  | TABLE a.kept | UPDATE a.kept SET v = 'old'
+        false | SELECT 1     | UPDATE a.kept SET v = 'old'
+        false | TABLE a.kept | BEGIN; UPDATE a.kept SET v = 'old' RETURNING id; COMMIT
+        """)
+    void aWriteThatAFaultHeldUpDoesNotOverwriteALaterOne(boolean pauses, String before, String write) {
+        succeed(proxy, before);
+        holdUp(pauses, write);
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+
+        assertThat(release().state()).isEqualTo("57P03");
+        assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
+        succeed(proxy, OLD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void norDoesDdl(boolean pauses) {
+        holdUp(pauses, "COMMENT ON TABLE a.kept IS 'old'");
+        succeed(one, "COMMENT ON TABLE a.kept IS 'new'");
+
+        assertThat(release().state()).isEqualTo("57P03");
+        assertThat(succeed(one, "SELECT obj_description('a.kept'::regclass)")).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void oneThatNothingHasOvertakenGoesAhead(boolean pauses) {
+        holdUp(pauses, OLD);
+
+        assertThat(release().state()).isNull();
+    }
+
+    @Test
+    void writesOutlastAnOutageOfTheirSource() {
+        List<String> voters = List.of("a-1", "a-2", "a-3");
+        succeed(proxy, OLD);
+        voters.forEach(voter -> sim.node(voter).kill());
+        sim.runFor(ofSeconds(1));
+        List.of(one, proxy).forEach(client -> client.query(OLD, answers::add));
+        sim.runFor(ofSeconds(4));
+        voters.forEach(voter -> sim.node(voter).restart());
+        sim.runUntil(() -> answers.size() == 2);
+
+        assertThat(answers).extracting(SqlClient.Answer::state).containsOnlyNulls();
+    }
+
+    private void holdUp(boolean pauses, String sql) {
+        if (pauses) {
+            sim.node("gateway-2").pause();
+        } else {
+            sim.network().isolate("gateway-2");
+        }
+        sim.runFor(ofSeconds(1));
+        proxy.query(sql, answers::add);
+        sim.runFor(ofSeconds(3));
+    }
+
+    private SqlClient.Answer release() {
+        sim.node("gateway-2").resume();
+        sim.network().heal();
+        sim.runUntil(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+
+    private static @Nullable String succeed(SqlClient client, String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+}
