@@ -26,6 +26,8 @@ moment that it is of. A gateway of 0.4.0 moves the progress without it, and the 
 
 **A stopped sink.** Refusing `START` after any edit would turn a pause for maintenance into `TRUNCATE`. Taking everything would delete a table that its user has refilled. It mends if any row or all the keys are still its own.
 
+These rules once also let a sink delete. [Its written keys](sink-written-keys.md) now decide that.
+
 ## Is a table still right?
 
 | Option | Verdict |
@@ -58,7 +60,7 @@ While it runs, the writer knows the offset that each record and each marker must
 | Log unfinished releases in the catalog | It would outlast a restart of every gateway. But it keeps a dropped sink's password, and needs its own way to give up. |
 | **Fence the target, and behind that a lease of 5 s on the catalog** | The fence is a token that 0.4.0 obeys too. Every gateway repeats it for a day, from memory. |
 
-What is left is a commit that had been sent when the target went out of reach. Nothing can call that back.
+A commit that had been sent when the target went out of reach got [a deadline](bugs/commit-arrives-after-drop-sink.md) later.
 
 ## Cost
 

@@ -13,4 +13,4 @@ and a table from which another inherits is refused, since a repair deleted the h
 
 **Test.** `TableIntegrityTest.refusesATableThatItsUserHasRefilled`, `TopicIntegrityTest.aNewSinkRefusesRecordsThatCameAfterAnEarlierOne`, and the seeded test of each class. All failed before.
 
-**Cost.** A table whose sink 0.4.0 dropped has no digest. It is refused if it has been rewritten, dumped or updated since. So is one whose progress and digest are both gone.
+**Cost.** A table whose progress and digest are both gone is refused. Neither witness was enough: see the sequels for [tables](load-deletes-rows-that-no-sink-wrote.md) and [topics](sink-takes-a-copied-header-for-its-own.md).

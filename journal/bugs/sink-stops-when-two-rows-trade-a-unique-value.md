@@ -11,7 +11,7 @@
 | Refuse any other unique index | `LIKE ... INCLUDING ALL` makes one, and most never meet a trade. |
 | Go by way of null | Not for a `NOT NULL` column. |
 | Delete and insert | It loses the table's own columns, and a foreign key could cascade into the user's rows. |
-| **Defer a deferrable constraint. Otherwise delete and insert in one statement, with all columns, where no trigger, rule or foreign key can see that** | The rest is refused at `CREATE SINK`, with the advice to make it deferrable. A sink that already runs goes on until a trade. |
+| **Defer a deferrable constraint. Otherwise delete and insert in one statement, with all columns, where no trigger, rule or foreign key can see that** | The rest was refused at `CREATE SINK`, which [was a mistake](sink-refuses-a-table-with-a-trigger-and-a-unique-column.md). |
 
 **Test.** `TableIntegrityTest.letsRowsTradeAUniqueValue`. Its case without `DEFERRABLE` failed before.
 

@@ -1,14 +1,18 @@
 package io.freshet.connect.sinks;
 
+import java.time.Duration;
+
 /** A holder's leave to write, which a target asks for just before each commit. Any thread may call it. */
 @FunctionalInterface
 public interface Permit {
+    /** A commit that has not reached the target so long after its permit was last valid is given up. */
+    Duration GRACE = Duration.ofSeconds(3);
+
     boolean isValid();
 
     default void require() throws TargetException {
         if (!isValid()) {
-            throw new TargetException(
-                    TargetException.Kind.MOVED, "the controller has not confirmed that the sink runs");
+            throw TargetException.unpermitted();
         }
     }
 }

@@ -46,6 +46,7 @@ final class SinkSession implements ViewIntake.Listener {
     private boolean needsOtherContents;
 
     private boolean isCalling;
+    private boolean isVerifying;
     private boolean wasSlow;
     private long calledAt;
     private long verifiedAt;
@@ -88,6 +89,10 @@ final class SinkSession implements ViewIntake.Listener {
 
     /** Gives an idle target its next work, if there is any. */
     void advance() {
+        if (!isClosed && isCalling && !isVerifying && !job.mayWrite()) {
+            // Kafka's client would go on sending its commit to a broker that is down.
+            job.onTargetFailure(TargetException.unpermitted(), countsKeys, load != null);
+        }
         if (isClosed || isCalling || intake == null || !job.isWanted()) {
             return;
         }
@@ -168,12 +173,14 @@ final class SinkSession implements ViewIntake.Listener {
 
     private void verify() {
         boolean isLoaded = stored != null;
+        isVerifying = true;
         call(
                 () -> {
                     target.verify(isLoaded);
                     return true;
                 },
                 _ -> {
+                    isVerifying = false;
                     verifiedAt = env.loop().nanoTime();
                     advance();
                 });

@@ -39,6 +39,10 @@ public final class TargetException extends Exception {
         return new TargetException(Kind.REFUSED, reason);
     }
 
+    static TargetException unpermitted() {
+        return new TargetException(Kind.MOVED, "the controller has not confirmed that the sink runs");
+    }
+
     static TargetException repeatedRow() {
         return new TargetException(Kind.DUPLICATE_KEY, "the view has a row twice");
     }

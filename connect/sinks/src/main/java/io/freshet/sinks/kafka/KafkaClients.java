@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaClients {
     /** A transaction may hold a whole view's difference. A successor or a release aborts one at once. */
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(10);
-    /** Time enough to abort an open transaction, which would hold the topic's consumers up. */
+    /** Time enough to abort an open transaction, which would hold the topic's consumers up. It is within a permit's grace. */
     private static final Duration GOODBYE = Duration.ofSeconds(2);
 
     private static final int BUFFER_BYTES = 8 << 20;

@@ -111,7 +111,7 @@ public final class KafkaTarget implements Target {
             TopicProgress progress = TopicSurvey.of(admin, topic, last, ends, holder, keys, scratch)
                     .progress();
             ends.putAll(admin.ends(List.of(admin.progress())));
-            TopicWriter writer = new TopicWriter(producer, topic.name(), ends, progress.offsets(), permit);
+            TopicWriter writer = new TopicWriter(producer, topic.name(), ends, progress, permit);
             writer.commit(progress);
             claimed = new Claimed(admin, topic, writer, progress);
             return new Granted(progress.shown(), null, false);
@@ -204,12 +204,12 @@ public final class KafkaTarget implements Target {
 
     private Load readTopic(Claimed claim) throws ExecutionException, InterruptedException {
         List<TopicPartition> partitions = TopicAdmin.partitionsOf(claim.topic());
-        Load begun = new Load(new TopicContents(partitions.size(), scratch), new HeldRecords(scratch));
+        Seals seals = new Seals(claim.progress().topicId(), claim.progress(), true);
+        Load begun = new Load(new TopicContents(partitions.size(), seals, scratch), new HeldRecords(scratch));
         claim.admin().readAll(claim.admin().ends(partitions), record -> {
-            begun.contents().add(record);
+            boolean isSinks = begun.contents().add(record);
             if (record.key() != null) {
-                begun.held()
-                        .put(record.partition(), record.key(), TopicContents.isSinks(record) ? record.value() : null);
+                begun.held().put(record.partition(), record.key(), isSinks ? record.value() : null);
             }
         });
         return begun;

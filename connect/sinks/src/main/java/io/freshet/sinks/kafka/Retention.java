@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Keeps a topic's records from expiring. Brokers make a missing topic with their defaults as soon as any producer asks about it, which
@@ -52,7 +53,10 @@ record Retention(Admin admin) {
                     .filter(policy -> String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_DELETE))
                     .findAny();
         } catch (ExecutionException e) {
-            requireUnauthorized(e);
+            // A broker hears of a new topic a little after the others. The sink asks again each second.
+            if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+                requireUnauthorized(e);
+            }
             return Optional.empty();
         }
     }

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** What a reading of all of a topic's committed records shows. A sink's record has its header, and any other is foreign. */
+/** What a reading of all of a topic's committed records shows. */
 final class TopicContents {
     private static final byte[] NO_KEY = {};
 
@@ -15,6 +15,8 @@ final class TopicContents {
     private final HeldRecords foreign;
 
     private final Map<Integer, Long> ends = new TreeMap<>();
+    private final Map<Integer, Long> vouched = new TreeMap<>();
+    private final Seals seals;
     private final int partitions;
     /** The numbers of partitions under which each of the sinks' values is in the right one. */
     private final BitSet spreads = new BitSet();
@@ -22,22 +24,24 @@ final class TopicContents {
     private long foreignKeys;
     private boolean hasSinksRecords;
 
-    TopicContents(int partitions, Scratch scratch) {
+    TopicContents(int partitions, Seals seals, Scratch scratch) {
+        this.seals = seals;
         this.foreign = new HeldRecords(scratch);
         this.partitions = partitions;
         spreads.set(1, partitions + 1);
     }
 
-    static boolean isSinks(ConsumerRecord<byte[], byte[]> record) {
-        return record.key() != null && record.headers().lastHeader(TopicWriter.FRONTIER_HEADER) != null;
-    }
-
-    void add(ConsumerRecord<byte[], byte[]> record) {
+    /** Says whether it is a sink's. */
+    boolean add(ConsumerRecord<byte[], byte[]> record) {
         byte[] key = Objects.requireNonNullElse(record.key(), NO_KEY);
         ends.put(record.partition(), record.offset() + 1);
         overwrite(record.partition(), key);
-        if (isSinks(record)) {
+        boolean isSinks = seals.isSinks(record);
+        if (isSinks) {
             hasSinksRecords = true;
+            if (!Seals.isSealedFor(seals.topicId(), record)) {
+                vouched.put(record.partition(), record.offset() + 1);
+            }
             for (int spread = spreads.nextSetBit(0);
                     spread > 0 && record.value() != null;
                     spread = spreads.nextSetBit(spread + 1)) {
@@ -47,6 +51,7 @@ final class TopicContents {
             foreign.put(record.partition(), key, record.value());
             foreignKeys++;
         }
+        return isSinks;
     }
 
     /** Notes that the key has got a later record. */
@@ -67,6 +72,11 @@ final class TopicContents {
     /** Where the last record ends, in each partition that has one. */
     Map<Integer, Long> ends() {
         return ends;
+    }
+
+    /** As {@link TopicProgress#vouched}. */
+    Map<Integer, Long> vouched() {
+        return vouched;
     }
 
     /** The most partitions that keys can be spread over without moving one, or all if some must move in any case. */

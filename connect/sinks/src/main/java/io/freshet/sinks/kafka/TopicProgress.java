@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param topicId tells the topic from an earlier one of its name
  * @param partitions how many of the topic's partitions its keys are spread over
  * @param offsets where the last committed record ends, in each partition that has one
+ * @param vouched the offsets below which a record needs no seal: see {@link Seals}
  * @param layout null if 0.4.0 wrote it, whose offsets don't show every loss
  */
 record TopicProgress(
@@ -32,6 +33,7 @@ record TopicProgress(
         String topicId,
         int partitions,
         Map<Integer, Long> offsets,
+        Map<Integer, Long> vouched,
         @Nullable Layout layout) {
     /** A progress topic's name is its topic's, and then this. */
     static final String SUFFIX = ".freshet-progress";
@@ -51,13 +53,14 @@ record TopicProgress(
 
     /** That of a topic which no sink has claimed. */
     static TopicProgress none(Holder holder) {
-        return new TopicProgress(null, false, 0, holder, "", 0, Map.of(), null);
+        return new TopicProgress(null, false, 0, holder, "", 0, Map.of(), Map.of(), null);
     }
 
     static TopicProgress parse(byte[] value) throws TargetException {
         try {
             if (JSON.readTree(value) instanceof ObjectNode fields) {
                 fields.putIfAbsent("layout", fields.nullNode());
+                fields.putIfAbsent("vouched", fields.get("offsets"));
                 return JSON.treeToValue(fields, TopicProgress.class);
             }
         } catch (IOException _) {
@@ -77,14 +80,22 @@ record TopicProgress(
 
     TopicProgress showing(ViewVersion version) {
         return new TopicProgress(
-                version.frontier().toString(), true, version.moment(), holder, topicId, partitions, offsets, layout);
+                version.frontier().toString(),
+                true,
+                version.moment(),
+                holder,
+                topicId,
+                partitions,
+                offsets,
+                vouched,
+                layout);
     }
 
     TopicProgress heldBy(Holder other) {
-        return new TopicProgress(frontier, complete, moment, other, topicId, partitions, offsets, layout);
+        return new TopicProgress(frontier, complete, moment, other, topicId, partitions, offsets, vouched, layout);
     }
 
     TopicProgress endingAt(Map<Integer, Long> ends) {
-        return new TopicProgress(frontier, complete, moment, holder, topicId, partitions, ends, layout);
+        return new TopicProgress(frontier, complete, moment, holder, topicId, partitions, ends, vouched, layout);
     }
 }

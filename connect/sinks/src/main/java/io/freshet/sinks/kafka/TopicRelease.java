@@ -42,7 +42,7 @@ public final class TopicRelease {
         if (!isSuperseded(released, last)) {
             TopicProgress progress =
                     last == null ? TopicProgress.none(released.over(null)) : last.heldBy(released.over(last.holder()));
-            new TopicWriter(producer, topic, admin.ends(List.of(admin.progress())), progress.offsets(), () -> true)
+            new TopicWriter(producer, topic, admin.ends(List.of(admin.progress())), progress, () -> true)
                     .commit(progress);
         }
     }

@@ -6,6 +6,7 @@ import io.freshet.connect.sinks.Survey.Authorship;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.core.storage.Scratch;
+import io.freshet.plan.SinkDef;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -39,7 +40,8 @@ record TopicSurvey(TopicProgress progress, boolean isNew) {
         String id = topic.topicId().toString();
         TopicProgress own = last != null && last.topicId().equals(id) ? last : null;
         TopicProgress.Layout layout = new TopicProgress.Layout(admin.starts(topic), keys.marksJsonNulls());
-        TopicContents contents = new TopicContents(ends.size(), scratch);
+        TopicContents contents =
+                new TopicContents(ends.size(), new Seals(id, last, holder.epoch() != SinkDef.STOPPED), scratch);
         // A load ends only without foreign values, so a topic that is as it was left has none.
         ViewVersion intactAt =
                 own != null && layout.equals(own.layout()) && admin.endsAt(own.offsets(), ends) ? own.shown() : null;
@@ -67,6 +69,7 @@ record TopicSurvey(TopicProgress progress, boolean isNew) {
                         id,
                         own != null && keepsSpread ? own.partitions() : contents.spread(),
                         own != null && intactAt != null ? own.offsets() : contents.ends(),
+                        own != null && intactAt != null ? own.vouched() : contents.vouched(),
                         layout),
                 own == null);
     }

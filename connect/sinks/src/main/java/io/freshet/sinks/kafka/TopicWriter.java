@@ -26,6 +26,7 @@ final class TopicWriter {
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
+    private final String topicId;
     private final Permit permit;
     /** The offset that is due next in each partition, also of the progress. The producer's thread adds to this and the next two. */
     private final Map<TopicPartition, Long> due;
@@ -41,19 +42,20 @@ final class TopicWriter {
 
     /**
      * @param ends the high watermarks
-     * @param recordEnds as {@link TopicProgress#offsets}
+     * @param from the progress that it goes on from
      */
     TopicWriter(
             Producer<byte[], byte[]> producer,
             String topic,
             Map<TopicPartition, Long> ends,
-            Map<Integer, Long> recordEnds,
+            TopicProgress from,
             Permit permit) {
         this.producer = producer;
         this.topic = topic;
+        this.topicId = from.topicId();
         this.permit = permit;
         this.due = new ConcurrentHashMap<>(ends);
-        this.recordEnds = new ConcurrentHashMap<>(recordEnds);
+        this.recordEnds = new ConcurrentHashMap<>(from.offsets());
     }
 
     static TargetException moved() {
@@ -66,7 +68,7 @@ final class TopicWriter {
     void send(int partition, byte[] key, byte @Nullable [] value, byte[] frontier) {
         begin();
         ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(topic, partition, key, value);
-        record.headers().add(FRONTIER_HEADER, frontier);
+        record.headers().add(FRONTIER_HEADER, frontier).add(Seals.HEADER, Seals.of(topicId, key, value));
         var _ = producer.send(record, this::onAnswer);
     }
 

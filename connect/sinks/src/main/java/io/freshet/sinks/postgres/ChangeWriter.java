@@ -30,6 +30,7 @@ final class ChangeWriter {
     private record Texts(@Nullable String[] byColumn) {}
 
     private final TargetConnection connection;
+    private final WrittenKeys keys;
     private final TargetTable table;
     private final List<Column> key;
     private final List<ValueType> types;
@@ -39,8 +40,9 @@ final class ChangeWriter {
     private int rows;
     private long characters;
 
-    ChangeWriter(TargetConnection connection, TargetTable table, List<ValueType> types, Write progress) {
-        this.connection = connection;
+    ChangeWriter(TableSession session, TargetTable table, List<ValueType> types, Write progress) {
+        this.connection = session.connection();
+        this.keys = session.keys();
         this.table = table;
         this.key = table.key();
         this.types = types;
@@ -170,7 +172,8 @@ final class ChangeWriter {
                 : "made.n, made.v = (SELECT sum("
                         + Digest.hashOf(table.columns().stream().map(ChangeWriter::value)) + ") FROM given)";
         return ", old_rows AS (" + Objects.requireNonNullElse(before, none) + "), new_rows AS ("
-                + Objects.requireNonNullElse(after, none) + ") SELECT " + verdict + ", made.*, lost.* FROM ("
+                + Objects.requireNonNullElse(after, none) + "), " + keys.following("old_rows", "new_rows") + " SELECT "
+                + verdict + ", made.*, lost.* FROM ("
                 + Digest.sumOf("new_rows") + ") made, (" + Digest.sumOf("old_rows") + ") lost";
     }
 

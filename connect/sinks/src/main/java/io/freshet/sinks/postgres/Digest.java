@@ -2,9 +2,11 @@ package io.freshet.sinks.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import io.freshet.postgres.server.Session;
 import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +17,13 @@ import java.util.stream.Stream;
  */
 record Digest(long rows, BigDecimal keys, BigDecimal values) {
     static final Digest NONE = new Digest(0, BigDecimal.ZERO, BigDecimal.ZERO);
+    /** That of rows which 0.4.0 wrote. No table matches it. */
+    static final Digest UNKNOWN = new Digest(-1, BigDecimal.ZERO, BigDecimal.ZERO);
+
+    /** The hash of these columns of a row {@code t}. */
+    static String hashOf(List<String> columns) {
+        return hashOf(columns.stream().map(column -> "t." + Session.identifier(column)));
+    }
 
     /** The hash of a row of these expressions. Hash partitions rest on the function, so no version changes it. */
     static String hashOf(Stream<String> expressions) {
@@ -32,12 +41,10 @@ record Digest(long rows, BigDecimal keys, BigDecimal values) {
         return "SELECT count(*) AS n, coalesce(sum(k), 0) AS k, coalesce(sum(v), 0) AS v FROM " + hashes;
     }
 
-    /** That of a relation that has the view's columns. */
-    static Digest of(String relation, TargetTable table, TargetConnection connection) throws SQLException {
+    /** That of rows {@code t} that have the view's columns. */
+    static Digest of(String rows, TargetTable table, TargetConnection connection) throws SQLException {
         return connection
-                .query(
-                        sumOf("(SELECT " + hashesOf(table, "t") + " FROM " + relation + " t) hashes"),
-                        row -> read(row, 1))
+                .query(sumOf("(SELECT " + hashesOf(table, "t") + " FROM " + rows + ") hashes"), row -> read(row, 1))
                 .getFirst();
     }
 

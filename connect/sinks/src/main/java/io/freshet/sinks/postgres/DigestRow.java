@@ -3,7 +3,6 @@ package io.freshet.sinks.postgres;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.plan.ColumnDef;
-import io.freshet.postgres.server.Session;
 import io.freshet.sinks.postgres.TargetConnection.Write;
 import java.sql.SQLException;
 import java.util.List;
@@ -31,9 +30,7 @@ final class DigestRow {
         static Subject of(TargetTable table) {
             List<ColumnDef> all = table.view().all();
             return new Subject(
-                    table.key().stream()
-                            .map(column -> table.attributeOf(column).name())
-                            .toList(),
+                    TargetTable.keyNames(table.view()),
                     all.stream().map(ColumnDef::name).toList(),
                     table.columns().stream()
                             .map(column -> table.attributeOf(column).declared())
@@ -41,6 +38,10 @@ final class DigestRow {
                     all.stream()
                             .map(column -> ColumnTypes.nameOf(column.type()))
                             .toList());
+        }
+
+        boolean hasKeyIn(TableLayout layout) {
+            return key.stream().allMatch(column -> layout.attribute(column).isPresent());
         }
 
         /** Whether the table still has all those columns, with the same types. */
@@ -52,8 +53,11 @@ final class DigestRow {
         }
     }
 
-    /** @param moment that of the progress, unless 0.4.0 has written the table since */
-    record Contents(long moment, Subject subject) {}
+    /**
+     * @param moment that of the progress, unless 0.4.0 has written the table since
+     * @param isKnown false for {@link Digest#UNKNOWN}
+     */
+    record Contents(long moment, boolean isKnown, Subject subject) {}
 
     private final TargetConnection connection;
     private final NoteTable notes;
@@ -79,10 +83,11 @@ final class DigestRow {
                 ? Optional.empty()
                 : connection
                         .query(
-                                "SELECT moment, key_columns, columns, types, view_types FROM " + table()
+                                "SELECT moment, key_columns, columns, types, view_types, row_count >= 0 FROM " + table()
                                         + " WHERE table_name = ?",
                                 row -> new Contents(
                                         row.getLong(1),
+                                        row.getBoolean(6),
                                         new Subject(
                                                 TableLayout.strings(row, 2),
                                                 TableLayout.strings(row, 3),
@@ -95,9 +100,7 @@ final class DigestRow {
 
     /** Whether the table's keys are those that were written. It reads the table through. */
     boolean matchesKeys(TableLayout layout, Subject subject) throws SQLException {
-        return subject.key().stream()
-                        .allMatch(column -> layout.attribute(column).isPresent())
-                && matches(layout, subject.key(), "key_sum");
+        return subject.hasKeyIn(layout) && matches(layout, subject.key(), "key_sum");
     }
 
     /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
@@ -105,7 +108,7 @@ final class DigestRow {
         return matches(layout, subject.columns(), "value_sum");
     }
 
-    void replace(TargetTable table, Digest digest, ViewVersion version) throws SQLException {
+    void replace(TargetTable table, Digest digest, long moment) throws SQLException {
         Subject subject = Subject.of(table);
         var _ = connection.query(
                 "INSERT INTO " + table() + """
@@ -114,7 +117,7 @@ final class DigestRow {
                     excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum) RETURNING 1""",
                 _ -> true,
                 name,
-                version.moment(),
+                moment,
                 subject.key().toArray(String[]::new),
                 subject.columns().toArray(String[]::new),
                 subject.types().toArray(String[]::new),
@@ -139,7 +142,7 @@ final class DigestRow {
         return !connection
                 .query(
                         "SELECT FROM " + table() + " d, (SELECT count(*) AS n, coalesce(sum("
-                                + Digest.hashOf(columns.stream().map(column -> "t." + Session.identifier(column)))
+                                + Digest.hashOf(columns)
                                 + "), 0) AS total FROM " + layout.quoted()
                                 + " t) found WHERE table_name = ? AND row_count = n AND " + sum + " = total",
                         _ -> true,

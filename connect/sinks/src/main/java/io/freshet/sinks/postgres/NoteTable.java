@@ -6,7 +6,7 @@ import io.freshet.core.Hashing;
 import java.sql.SQLException;
 
 /**
- * A table in which sinks keep a row for each of a schema's targets. A role that may not use the one that another has made gets its own,
+ * A table in which sinks keep notes on a schema's targets. A role that may not use the one that another has made gets its own,
  * with its name at the end.
  */
 final class NoteTable {
@@ -49,7 +49,7 @@ final class NoteTable {
     }
 
     /** It reads pg_class, since the session's cache may not have heard of a table that was made while it waited for the lock. */
-    private void locate() throws SQLException {
+    void locate() throws SQLException {
         record Place(String name, boolean exists) {}
         Place place = connection
                 .query("""

@@ -11,6 +11,7 @@ import io.freshet.connect.sinks.Target;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** One connection to a sink's table. */
 public final class PostgresTarget implements Target {
     private static final int MAX_NAME_BYTES = 63;
+    /** A load by a holder of an earlier version deletes every row that the view lacks. */
+    private static final int FIRST_SPARING_VERSION = 6;
 
     /** A table that this connection has claimed. */
     private record Claimed(TableSession session, TargetTable table, Holder holder, Permit permit) {}
@@ -54,6 +57,8 @@ public final class PostgresTarget implements Target {
     private @Nullable Claimed claimed;
     private volatile @Nullable TableAudit audit;
     private long stagedRows;
+    /** Whether the progress must not show that a load is due, since a holder of 0.4.0 might come to end it. */
+    private boolean hidesLoad;
 
     public PostgresTarget(SinkDef.Table destination, SinkColumns columns, ClusterConfig config, Duration patience) {
         this.destination = destination;
@@ -100,8 +105,8 @@ public final class PostgresTarget implements Target {
             if (layout.isPresent()) {
                 TargetTable table = TableSurvey.of(session, layout.get(), found, holder, columns)
                         .table();
-                if (found.holder() == null || !holder.continues(found.holder())) {
-                    table.requireNoSnag(found.isOfThisTable());
+                if (found.isOfThisTable() && (found.holder() == null || !holder.continues(found.holder()))) {
+                    table.requireNoFormerKey();
                 }
                 // Only a claim adapts the table: the statement may yet be undone.
                 session.connection().rollback();
@@ -150,19 +155,41 @@ public final class PostgresTarget implements Target {
         ProgressRow.Contents found = session.progress().read().orElseThrow(ProgressRow::moved);
         TableSurvey survey = TableSurvey.of(session, layout, found, holder, columns);
         TargetTable table = survey.table();
-        Staged begun = found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
+        if (survey.isUnsettled()) {
+            var _ = session.patiently(() -> {
+                survey.evidence().presumeKeys(table);
+                return true;
+            });
+        }
+        // The view as it was then has just the keys that the sink wrote.
+        ViewVersion settlesAt = survey.isUnsettled() ? survey.writtenAt() : null;
+        Staged begun =
+                settlesAt == null && found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
         Staged staged =
                 begun != null && session.patiently(() -> session.staging().holds(table, begun.rows())) ? begun : null;
+        hidesLoad = ClusterVersion.spoken() < FIRST_SPARING_VERSION
+                && survey.writtenAt() != null
+                && survey.evidence().hasSameStorage();
+
         boolean isShown = survey.shown() != null;
-        session.progress().claim(holder, table.layout(), isShown || survey.hasRows(), isShown, staged != null);
+        session.progress()
+                .claim(
+                        holder,
+                        table.layout(),
+                        survey.isUnsettled() ? found.storage() : table.layout().storage(),
+                        isShown || survey.hasRows(),
+                        isShown || settlesAt != null || hidesLoad,
+                        staged != null);
         if (staged == null) {
             session.staging().drop();
         }
-        permit.require();
-        session.connection().commit();
+        session.connection().commit(permit);
         stagedRows = staged == null ? 0 : staged.rows();
         hold(new Claimed(session, table, holder, permit));
-        return new Granted(survey.shown(), staged, table.enforcesKey() || !table.isIndexed());
+        return new Granted(
+                survey.shown(),
+                settlesAt != null ? new Staged(settlesAt, 0, 0) : staged,
+                table.enforcesKey() || !table.isIndexed());
     }
 
     @Override
@@ -170,7 +197,7 @@ public final class PostgresTarget implements Target {
         transact(claim -> {
             TableSession session = claim.session();
             ChangeWriter writer = new ChangeWriter(
-                    session.connection(),
+                    session,
                     claim.table(),
                     types,
                     session.progress().advance(version, claim.table().layout()));
@@ -186,7 +213,11 @@ public final class PostgresTarget implements Target {
             TableSession session = claim.session();
             // A crash empties the staging table in any case.
             session.connection().execute("SET LOCAL synchronous_commit = off");
-            session.progress().stage(progress, claim.table().layout());
+            if (hidesLoad) {
+                session.progress().verify(claim.table().layout(), true);
+            } else {
+                session.progress().stage(progress, claim.table().layout());
+            }
             if (isFirst) {
                 session.staging().create(claim.table());
             }
@@ -197,27 +228,56 @@ public final class PostgresTarget implements Target {
 
     @Override
     public void publish(ViewVersion version) throws TargetException {
-        transact(claim -> {
-            TableSession session = claim.session();
-            session.connection().execute(String.join("; ", claim.table().preamble()));
-            session.progress().verify(claim.table().layout(), true);
-            TableSurvey survey = TableSurvey.of(
-                    session,
-                    session.layout().orElseThrow(ProgressRow::moved),
-                    session.progress().read().orElseThrow(ProgressRow::moved),
-                    claim.holder(),
-                    columns);
-            session.progress()
-                    .run(session.progress().advance(version, claim.table().layout()));
-            hold(session.patiently(() -> {
-                Digest digest = session.staging().publish(survey.table(), survey.hasRows(), stagedRows);
-                session.digests().replace(survey.table(), digest, version);
-                TargetTable indexed = TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns);
-                claim.permit().require();
-                session.connection().commit();
-                return new Claimed(session, indexed, claim.holder(), claim.permit());
-            }));
-        });
+        Claimed claim = Check.notNull(claimed, "a claim");
+        hold(attempt(() -> claim.session().patiently(() -> publish(claim, version))));
+    }
+
+    private Claimed publish(Claimed claim, ViewVersion version) throws SQLException, TargetException {
+        TableSession session = claim.session();
+        TableSurvey survey = beginPublishing(claim);
+        Digest staged = session.staging().digest(survey.table(), stagedRows);
+        if (survey.isUnsettled()) {
+            survey.evidence().requireKinship(survey.table());
+            if (version.equals(survey.writtenAt())) {
+                // This must outlast a refusal, since the view's history will not.
+                noteStaged(session, survey.table(), staged, version);
+                session.connection().commit(claim.permit());
+                survey = beginPublishing(claim);
+            }
+        }
+        session.progress().run(session.progress().advance(version, claim.table().layout()));
+        TargetException strays = session.staging().publish(survey, staged).orElse(null);
+        if (strays != null && !hidesLoad) {
+            session.progress().forgetFrontier();
+        }
+        noteStaged(session, survey.table(), staged, version);
+        session.staging().drop();
+        TargetTable indexed = TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns);
+        session.connection().commit(claim.permit());
+        if (strays != null) {
+            throw strays;
+        }
+        return new Claimed(session, indexed, claim.holder(), claim.permit());
+    }
+
+    private TableSurvey beginPublishing(Claimed claim) throws SQLException, TargetException {
+        TableSession session = claim.session();
+        session.connection().execute(String.join("; ", claim.table().preamble()));
+        session.progress().verify(claim.table().layout(), true);
+        session.staging().prepareJoins();
+        return TableSurvey.of(
+                session,
+                session.layout().orElseThrow(ProgressRow::moved),
+                session.progress().read().orElseThrow(ProgressRow::moved),
+                claim.holder(),
+                columns);
+    }
+
+    /** Notes the staged rows as those that the sink has written. */
+    private static void noteStaged(TableSession session, TargetTable table, Digest staged, ViewVersion version)
+            throws SQLException {
+        session.keys().replace(table.keyHash(), session.staging().quoted() + " t");
+        session.digests().replace(table, staged, version.moment());
     }
 
     @Override
@@ -295,8 +355,7 @@ public final class PostgresTarget implements Target {
         Claimed claim = Check.notNull(claimed, "a claim");
         var _ = attempt(() -> {
             body.run(claim);
-            claim.permit().require();
-            claim.session().connection().commit();
+            claim.session().connection().commit(claim.permit());
             return true;
         });
     }

@@ -30,7 +30,7 @@ final class ProgressRow {
      * @param moment that of the last version that was shown
      * @param isOfThisTable whether a sink has filled this very table, and not an earlier one of its name. A {@code regclass} follows a
      *     table through a rewrite, and through a dump.
-     * @param storage as {@link TableLayout#storage}, when it was last claimed
+     * @param storage as {@link TableLayout#storage}, when it was last known to be a sink's
      */
     record Contents(
             @Nullable Holder holder,
@@ -98,21 +98,19 @@ final class ProgressRow {
      *
      * @param ownsRows false for an empty table that awaits a load, since any rows that it gets until then are somebody else's
      */
-    void claim(Holder holder, TableLayout layout, boolean ownsRows, boolean keepsShown, boolean keepsStaged)
+    void claim(
+            Holder holder, TableLayout layout, long storage, boolean ownsRows, boolean keepsShown, boolean keepsStaged)
             throws SQLException, TargetException {
         run(update(
                 newStamp(),
                 "cluster = ?, sink = ?, epoch = ?, token = ?, storage = ?, written = CASE WHEN ? THEN to_regclass(?) END"
                         + (keepsShown ? "" : ", frontier = NULL") + (keepsStaged ? "" : ", staged_frontier = NULL"),
-                List.of(
-                        holder.cluster(),
-                        holder.sink(),
-                        holder.epoch(),
-                        holder.token(),
-                        layout.storage(),
-                        ownsRows,
-                        table),
+                List.of(holder.cluster(), holder.sink(), holder.epoch(), holder.token(), storage, ownsRows, table),
                 layout));
+    }
+
+    void forgetFrontier() throws SQLException, TargetException {
+        run(update(stamp + 1, "frontier = NULL", List.of(), null));
     }
 
     /** For a row that has been locked. */
@@ -140,8 +138,8 @@ final class ProgressRow {
     Write advance(ViewVersion version, TableLayout layout) {
         return update(
                 stamp + 1,
-                "frontier = ?, moment = ?, staged_frontier = NULL, written = to_regclass(?)",
-                List.of(version.frontier().toString(), version.moment(), table),
+                "frontier = ?, moment = ?, staged_frontier = NULL, written = to_regclass(?), storage = ?",
+                List.of(version.frontier().toString(), version.moment(), table, layout.storage()),
                 layout);
     }
 

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.postgresql.copy.CopyIn;
@@ -82,55 +83,96 @@ final class StagingTable {
         copy.writeToCopy(data.elements(), 0, data.size());
     }
 
-    /**
-     * Makes the table equal to it, drops it, and gives the digest of its rows.
-     *
-     * @param rows how many were staged
-     */
-    Digest publish(TargetTable table, boolean tableHasRows, long rows) throws SQLException, TargetException {
-        Digest staged = Digest.of(name, table, connection);
+    /** @param rows how many were staged */
+    Digest digest(TargetTable table, long rows) throws SQLException, TargetException {
+        Digest staged = Digest.of(name + " t", table, connection);
         if (staged.rows() != rows) {
             throw new TargetException(TargetException.Kind.DIVERGED, "its staged rows have been changed or lost");
         }
+        return staged;
+    }
+
+    /** Readies a transaction for statements that join whole tables. */
+    void prepareJoins() throws SQLException {
+        connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off; " + SORT_MEMORY);
+    }
+
+    boolean sharesARowWith(TargetTable table) throws SQLException {
+        return connection.hasRows(table.quoted() + " t, " + name + " s WHERE " + sameText(table));
+    }
+
+    /**
+     * Makes the table equal to it, but for rows under keys that no sink wrote. If there are any, it gives the refusal that names one.
+     * It throws that if nothing may be committed beside them.
+     */
+    Optional<TargetException> publish(TableSurvey survey, Digest staged) throws SQLException, TargetException {
+        TargetTable table = survey.table();
+        String match = list(table.key(), " AND ", StagingTable::sameKey);
+        String isStaged = "EXISTS (SELECT FROM " + name + " s WHERE " + match + ")";
+        String ownRows = table.quoted() + " t";
+        Optional<TargetException> strays = Optional.empty();
         String insert = "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
-        if (tableHasRows) {
-            String match = list(table.key(), " AND ", StagingTable::sameKey);
-            connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off; DELETE FROM " + table.quoted()
-                    + " t WHERE NOT EXISTS (SELECT FROM " + name + " s WHERE " + match + ")");
+        if (survey.hasRows()) {
+            String surplus = table.quoted() + " t WHERE NOT " + isStaged;
+            connection.execute(
+                    "DELETE FROM " + surplus + " AND " + survey.evidence().isWritten(table.view()));
+            strays = refusalOf(surplus, table);
+            if (strays.isPresent() && (survey.isUnsettled() || !table.isIndexed())) {
+                throw strays.get();
+            }
+            ownRows += strays.isPresent() ? " WHERE " + isStaged : "";
             if (!table.enforcesKey()) {
-                deleteRepeated(table);
+                deleteRepeated(table, ownRows);
             }
             update(table, match);
             insert += " WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + match + ")";
         }
         connection.execute(insert + "; SET CONSTRAINTS ALL IMMEDIATE");
-        if (tableHasRows || table.mayAlterValues()) {
-            requireEqual(table, staged);
+        if (survey.hasRows() || table.mayAlterValues()) {
+            requireEqual(Digest.of(ownRows, table, connection), staged);
         }
         if (!table.isIndexed()) {
-            connection.execute(SORT_MEMORY + "; " + table.indexDefinition());
+            connection.execute(table.indexDefinition());
         }
-        drop();
-        return staged;
+        return strays;
+    }
+
+    private Optional<TargetException> refusalOf(String rows, TargetTable table) throws SQLException {
+        String key = list(table.key(), ", ", Column::name);
+        return connection
+                .query("SELECT ROW(" + key + ")::text FROM " + rows + " LIMIT 1", row -> row.getString(1))
+                .stream()
+                .findFirst()
+                .map(found -> TargetException.refusal(TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + found));
     }
 
     /** Without an index that refuses it, somebody may have added a second row with a key. */
-    private void deleteRepeated(TargetTable table) throws SQLException {
+    private void deleteRepeated(TargetTable table, String rows) throws SQLException {
         connection.execute("DELETE FROM " + table.quoted() + " WHERE (tableoid, ctid) IN (SELECT part, place FROM"
                 + " (SELECT tableoid AS part, ctid AS place, row_number() OVER (PARTITION BY "
-                + list(table.key(), ", ", Column::name) + ") AS n FROM " + table.quoted() + ") numbered WHERE n > 1)");
+                + list(table.key(), ", ", Column::name) + ") AS n FROM " + rows + ") numbered WHERE n > 1)");
     }
 
-    /** An index checks row by row, so rows that trade the values of a unique column can only be taken out and put back. */
-    private void update(TargetTable table, String match) throws SQLException {
-        // As text, since not every type has an equality, and 1.0 must not pass for 1.00.
-        String differing = name + " s WHERE " + match + " AND ROW("
-                + list(table.columns(), ", ", column -> "t." + column.name()) + ")::text <> ROW(s.*)::text";
+    /** An index checks row by row. So rows trade the values of a unique column only if they, or the index, are taken out and put back. */
+    private void update(TargetTable table, String match) throws SQLException, TargetException {
+        String differing = name + " s WHERE " + match + " AND NOT " + sameText(table);
         String update = "UPDATE " + table.quoted() + " t SET "
                 + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + differing;
-        if (table.otherIndexes().isEmpty() || !table.mayRewriteRows()) {
+        if (table.otherIndexes().isEmpty()) {
             connection.execute(update);
-        } else if (!connection.attempt(update)) {
+            return;
+        }
+        TargetException conflict = connection.conflictOf(update).orElse(null);
+        if (conflict == null) {
+            return;
+        }
+        if (!table.mayRewriteRows()) {
+            if (!IndexRebuild.around(update, table, connection)) {
+                throw new TargetException(
+                        conflict.kind(),
+                        conflict.reason() + " If rows trade its values, make it a DEFERRABLE constraint.");
+            }
+        } else {
             List<String> extras = table.extras().stream()
                     .map(extra -> Session.identifier(extra.name()))
                     .toList();
@@ -145,8 +187,7 @@ final class StagingTable {
         }
     }
 
-    private void requireEqual(TargetTable table, Digest staged) throws SQLException, TargetException {
-        Digest stored = Digest.of(table.quoted(), table, connection);
+    private static void requireEqual(Digest stored, Digest staged) throws TargetException {
         // No index refuses several staged rows with a key that the table has: the UPDATE takes any one of them.
         if (stored.rows() < staged.rows()) {
             throw new TargetException(
@@ -158,6 +199,11 @@ final class StagingTable {
         if (!stored.equals(staged)) {
             throw ChangeWriter.alteredValue();
         }
+    }
+
+    /** Not every type has an equality, and 1.0 must not pass for 1.00. */
+    private static String sameText(TargetTable table) {
+        return "ROW(" + list(table.columns(), ", ", column -> "t." + column.name()) + ")::text = ROW(s.*)::text";
     }
 
     /** Arrays compare nulls as equal and, unlike IS NOT DISTINCT FROM, can be hashed. */

@@ -16,6 +16,7 @@ record TableSession(
         String name,
         ProgressRow progress,
         DigestRow digests,
+        WrittenKeys keys,
         StagingTable staging) {
     static final String NAME = "freshet sink";
 
@@ -37,6 +38,7 @@ record TableSession(
                 table.name(),
                 new ProgressRow(connection, schema, table.name()),
                 new DigestRow(connection, schema, table.name()),
+                new WrittenKeys(connection, schema, table.name()),
                 new StagingTable(connection, schema, table.name()));
     }
 

@@ -17,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * The one inspection of a table: whose its rows are, whether they are as they were left, and whether it can hold the view.
  *
  * @param shown the version that the holder goes on from, or null if it must load
+ * @param writtenAt the version that this sink last gave the table, if its progress still says so
+ * @param isUnsettled as {@link Authorship#UNSETTLED}
  */
 record TableSurvey(
-        TargetTable table, boolean hasRows, @Nullable ViewVersion shown) {
-    private static final String FOREIGN_ROWS =
-            "it has rows that no sink wrote, which would be deleted: delete those, or empty it";
-
+        TargetTable table,
+        boolean hasRows,
+        @Nullable ViewVersion shown,
+        @Nullable ViewVersion writtenAt,
+        boolean isUnsettled,
+        TableEvidence evidence) {
     /**
      * Refuses a table that this holder may not write. It adapts one that a sink has made to the view, within the open transaction.
      *
@@ -35,13 +39,23 @@ record TableSurvey(
         // Reading it keeps any other table from taking its name until the transaction ends.
         boolean hasRows = session.connection().hasRows(layout.quoted());
         DigestRow.Contents digest = session.digests().read().orElse(null);
-        Evidence evidence = new Evidence(session, layout, found, digest, holder);
-        ViewVersion shown = session.patiently(() -> evidence.survey(hasRows)).admit(holder, FOREIGN_ROWS);
+        TableEvidence evidence = new TableEvidence(session, layout, found, digest);
+        Survey survey = session.patiently(() -> evidence.survey(holder, hasRows, view));
+        ViewVersion shown = survey.admit(holder, TableEvidence.FOREIGN_ROWS);
         TargetTable table =
                 TargetTable.of(found.isOfThisTable() ? adapted(session, layout, digest, view) : layout, view);
         // Only a load builds the index, and without it nothing would refuse a second row with a key.
-        boolean goesOn = table.isIndexed() && digest != null && digest.subject().equals(DigestRow.Subject.of(table));
-        return new TableSurvey(table, hasRows, goesOn ? shown : null);
+        boolean goesOn = table.isIndexed()
+                && digest != null
+                && digest.subject().equals(DigestRow.Subject.of(table))
+                && session.keys().exists();
+        return new TableSurvey(
+                table,
+                hasRows,
+                goesOn ? shown : null,
+                hasRows && survey.isOf(holder) ? found.shown() : null,
+                survey.authorship() == Authorship.UNSETTLED,
+                evidence);
     }
 
     /** Drops the index of an earlier key, and gives a table that looks as a sink makes them the types that its view has come to have. */
@@ -77,65 +91,5 @@ record TableSurvey(
         return place >= 0
                 && digest.subject().types().get(place).equals(attribute.declared())
                 && !digest.subject().viewTypes().get(place).equals(ColumnTypes.nameOf(column.type()));
-    }
-
-    private record Evidence(
-            TableSession session,
-            TableLayout layout,
-            ProgressRow.Contents found,
-            DigestRow.@Nullable Contents digest,
-            Holder holder) {
-        Survey survey(boolean hasRows) throws SQLException {
-            Holder last = found.holder();
-            boolean isOwn = found.isOfThisTable() && last != null && holder.continues(last);
-            boolean isHeld = isOwn && last != null && !last.isReleased() && hasSameStorage();
-            ViewVersion shown = isDigestCurrent() ? found.shown() : null;
-            if (isHeld && hasRows && !session.isSmall()) {
-                // A takeover doesn't wait for a big table to be read. Its first audit follows at once.
-                return new Survey(last, Authorship.MIXED, shown);
-            }
-            boolean hasSameColumns = digest != null && digest.subject().fits(layout);
-            if (digest != null && hasSameColumns && session.digests().matchesRows(layout, digest.subject())) {
-                return new Survey(last, Authorship.SINKS, shown);
-            }
-            Authorship authorship;
-            if (!hasRows) {
-                authorship = Authorship.SINKS;
-            } else if (isOwn) {
-                authorship = isHeld || hasRow(">=") || hasSameKeys() ? Authorship.MIXED : Authorship.OTHERS;
-            } else {
-                // The keys must do if its columns have been altered for another view.
-                boolean isUnwritten = found.isOfThisTable()
-                        && ((hasSameStorage() && !hasRow("<")) || (!hasSameColumns && hasSameKeys()));
-                authorship = isUnwritten ? Authorship.SINKS : Authorship.OTHERS;
-            }
-            return new Survey(last, authorship, null);
-        }
-
-        private boolean isDigestCurrent() {
-            return digest != null && digest.moment() == found.moment();
-        }
-
-        private boolean hasSameStorage() {
-            return found.storage() == layout.storage();
-        }
-
-        private boolean hasSameKeys() throws SQLException {
-            return digest != null && session.digests().matchesKeys(layout, digest.subject());
-        }
-
-        /** Whether a row's age compares so with that of the last transaction of a sink. A younger one is somebody else's. */
-        private boolean hasRow(String comparison) throws SQLException {
-            String notes = isDigestCurrent()
-                    ? session.digests().table()
-                    : session.progress().table();
-            return !session.connection()
-                    .query(
-                            "SELECT FROM " + layout.quoted() + " t WHERE age(t.xmin) " + comparison
-                                    + " (SELECT age(xmin) FROM " + notes + " WHERE table_name = ?) LIMIT 1",
-                            _ -> true,
-                            layout.name())
-                    .isEmpty();
-        }
     }
 }

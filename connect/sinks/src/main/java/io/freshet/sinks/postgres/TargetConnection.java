@@ -2,6 +2,7 @@ package io.freshet.sinks.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.TargetException.Kind;
 import io.freshet.core.SqlState;
@@ -21,7 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
@@ -37,6 +40,7 @@ final class TargetConnection {
             new Setting("extra_float_digits", "3"),
             new Setting("bytea_output", "hex"),
             new Setting("row_security", "off"),
+            new Setting("standard_conforming_strings", "on"),
             new Setting("jit", "off"),
             new Setting("statement_timeout", "0"),
             new Setting("idle_in_transaction_session_timeout", "30s"));
@@ -154,8 +158,9 @@ final class TargetConnection {
         }
     }
 
-    boolean hasRows(String table) throws SQLException {
-        return !query("SELECT FROM " + table + " LIMIT 1", _ -> true).isEmpty();
+    /** @param rows what follows FROM in a query */
+    boolean hasRows(String rows) throws SQLException {
+        return !query("SELECT FROM " + rows + " LIMIT 1", _ -> true).isEmpty();
     }
 
     void execute(String sql) throws SQLException {
@@ -168,18 +173,27 @@ final class TargetConnection {
 
     /** Says whether the server took it. If not, the transaction goes on without it. */
     boolean attempt(String sql) throws SQLException {
+        return attempt(sql, failure -> !Sessions.isOutage(failure)).isEmpty();
+    }
+
+    /** Runs it, unless an index refuses a row because of another. Then the transaction goes on without it. */
+    Optional<TargetException> conflictOf(String sql) throws SQLException {
+        return attempt(sql, TargetConnection::isConflict).map(TargetConnection::failure);
+    }
+
+    private Optional<SQLException> attempt(String sql, Predicate<SQLException> isExpected) throws SQLException {
         begin();
         Savepoint before = connection.setSavepoint();
         try {
             execute(sql);
             connection.releaseSavepoint(before);
-            return true;
+            return Optional.empty();
         } catch (SQLException e) {
-            if (Sessions.isOutage(e)) {
+            if (!isExpected.test(e)) {
                 throw e;
             }
             connection.rollback(before);
-            return false;
+            return Optional.of(e);
         }
     }
 
@@ -217,6 +231,14 @@ final class TargetConnection {
     void commit() throws SQLException {
         isInTransaction = false;
         connection.commit();
+    }
+
+    /** Commits a holder's work. Deferred checks, which may wait for locks, run first, and the server takes no commit that comes late. */
+    void commit(Permit permit) throws SQLException, TargetException {
+        execute("SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL idle_in_transaction_session_timeout = "
+                + Permit.GRACE.toMillis());
+        permit.require();
+        commit();
     }
 
     void rollback() throws SQLException {

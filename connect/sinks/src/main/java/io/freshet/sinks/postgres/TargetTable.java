@@ -97,18 +97,19 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
                 .toList();
     }
 
-    /** Refuses, for a new sink, a table that may come to hold it up for good. One that runs goes on until that happens. */
-    void requireNoSnag(boolean wasASinks) throws TargetException {
+    /** Refuses a table with an index that a sink of 0.4.0 has made for another key. Its name doesn't show that it may be dropped. */
+    void requireNoFormerKey() throws TargetException {
         for (Index index : otherIndexes()) {
-            String name = Session.identifier(index.name());
-            if (wasASinks && !isIndexed() && index.takesNullsAsEqual() && !index.isConstraint()) {
-                throw refusal("its unique index " + name + " is that of another key: drop it");
-            }
-            if (!index.isDeferrable() && !mayRewriteRows() && !keyNames(view).containsAll(index.columns())) {
-                throw refusal("its index " + name + " would keep two rows from trading values, and it has triggers or "
-                        + "foreign keys refer to it: make that a DEFERRABLE constraint, or drop it");
+            if (!isIndexed() && index.takesNullsAsEqual() && !index.isConstraint()) {
+                throw refusal(
+                        "its unique index " + Session.identifier(index.name()) + " is that of another key: drop it");
             }
         }
+    }
+
+    /** The hash of the key of a row {@code t}. */
+    String keyHash() {
+        return Digest.hashOf(keyNames(view));
     }
 
     String quoted() {
@@ -213,7 +214,7 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
         return Set.copyOf(index.columns()).equals(Set.copyOf(keyNames(view)));
     }
 
-    private static List<String> keyNames(SinkColumns view) {
+    static List<String> keyNames(SinkColumns view) {
         return view.ofKey().stream().map(ColumnDef::name).toList();
     }
 }

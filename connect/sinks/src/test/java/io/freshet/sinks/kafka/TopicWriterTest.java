@@ -34,7 +34,7 @@ class TopicWriterTest {
 
     private TopicWriter writerOfARow(long end, Permit permit) {
         producer.initTransactions();
-        TopicWriter writer = new TopicWriter(producer, "t", Map.of(ROWS, end, PROGRESS, 0L), Map.of(), permit);
+        TopicWriter writer = new TopicWriter(producer, "t", Map.of(ROWS, end, PROGRESS, 0L), NOTHING, permit);
         writer.send(0, BYTES, BYTES, BYTES);
         return writer;
     }

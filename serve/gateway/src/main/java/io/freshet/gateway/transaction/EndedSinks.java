@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.core.SqlError;
@@ -57,12 +58,14 @@ final class EndedSinks {
                 .<Optional<TargetException>>offload(() -> cluster.sinkAdmin().release(sink), failure -> {
                     Duration wait = Duration.ZERO;
                     if (failure.isPresent()) {
-                        warnings.accept(new SqlError(
-                                SqlState.WARNING,
-                                "sink \"" + sink.name() + "\" has ended, but its target could not be told",
-                                "A commit that it sent earlier may still arrive there. The gateways go on trying."));
-                        Duration left =
-                                SinkAdmin.HOLDERS_TERM.minusNanos(cluster.env().nanoTime() - endedAt);
+                        warnings.accept(
+                                new SqlError(
+                                        SqlState.WARNING,
+                                        "sink \"" + sink.name() + "\" has ended, but its target could not be told",
+                                        "The target may yet finish a commit that it was sent earlier, and may keep an unfinished load."));
+                        Duration left = SinkAdmin.HOLDERS_TERM
+                                .plus(Permit.GRACE)
+                                .minusNanos(cluster.env().nanoTime() - endedAt);
                         wait = left.isNegative() ? wait : left;
                     }
                     cluster.env().schedule(wait, () -> done.complete(Done.DONE));

@@ -158,6 +158,12 @@ class PostgresSinkTest {
         awaitEqual("meddled");
         target("INSERT INTO meddled VALUES (11, 'stray'), (12, 'stray')");
         trial.sql("INSERT INTO orders.meddled VALUES (11, 11, 'own')");
+        trial.awaitReason("meddled", "(\"k\")=(12)");
+        eventually(() -> assertThat(target("SELECT v FROM meddled WHERE k > 10 ORDER BY k"))
+                .containsExactly("own", "stray"));
+        assertThat(target("SELECT frontier FROM freshet_progress WHERE table_name = 'meddled'"))
+                .containsOnlyNulls();
+        trial.sql("INSERT INTO orders.meddled VALUES (12, 12, 'own')");
         awaitEqual("meddled");
         target("TRUNCATE meddled");
         awaitEqual("meddled");

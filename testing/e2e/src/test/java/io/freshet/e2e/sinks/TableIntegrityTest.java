@@ -33,7 +33,7 @@ class TableIntegrityTest {
             "DELETE FROM freshet_digests WHERE table_name = '%1$s'",
             "CREATE TABLE twin AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE twin RENAME TO %1$s");
 
-    /** What only the sink that was there may undo. */
+    /** The sink that was there undoes the first, and waits for the end of the second. Any other refuses both. */
     private static final List<String> EDITS = List.of(
             "UPDATE %1$s SET v = 'precious' WHERE k = (SELECT min(k) FROM %1$s)",
             "INSERT INTO %1$s (k, v) VALUES (-1, 'precious')");
@@ -89,6 +89,18 @@ class TableIntegrityTest {
         assertThat(target("SELECT v FROM " + name)).contains("precious");
     }
 
+    private static void awaitHeldByPrecious(String name) throws Exception {
+        trial.awaitReason(name, "rows that no sink wrote");
+        assertThat(target("SELECT v FROM " + name)).contains("precious");
+    }
+
+    /** Leaves what a sink of 0.4.0 would have: no digest, and no release. */
+    private static void forgetNotes(String name) throws SQLException {
+        target(
+                "DELETE FROM freshet_digests WHERE table_name = '%1$s'; UPDATE freshet_progress SET token = 1 WHERE table_name = '%1$s'"
+                        .formatted(name));
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void whateverHappensToItsTable(long seed) throws Exception {
@@ -105,6 +117,11 @@ class TableIntegrityTest {
             eventually(() -> target(event));
             if (isEdit && absence == SinkTrial.Absence.DROPPED) {
                 assertKeepsPrecious(name, sink(name));
+                target("DELETE FROM " + name + " WHERE v = 'precious'");
+            } else if (event.startsWith("INSERT")) {
+                trial.resume(name, absence, sink(name));
+                absence = SinkTrial.Absence.NONE;
+                awaitHeldByPrecious(name);
                 target("DELETE FROM " + name + " WHERE v = 'precious'");
             }
             trial.change(name, random);
@@ -133,6 +150,9 @@ class TableIntegrityTest {
             target(
                     "UPDATE %1$s SET v = 'forged' WHERE k = 2; DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, 'forged')"
                             .formatted(name));
+            trial.awaitReason(name, "(\"k\")=(-1)");
+            assertThat(target("DELETE FROM " + name + " WHERE k = -1 RETURNING v"))
+                    .containsExactly("forged");
             eventually(() -> assertThat(target("SELECT v FROM " + name + " WHERE k IN (-1, 2, 3) ORDER BY k"))
                     .containsExactly("v2", "v3"));
         }
@@ -145,6 +165,94 @@ class TableIntegrityTest {
         target("DROP TABLE freshet_digests", "DELETE FROM earlier WHERE k = 1");
         trial.sql("ALTER SINK earlier START");
         awaitEqual("earlier");
+    }
+
+    @Test
+    void keepsThePartitionThatIsAttachedInPlaceOfItsOwn() throws Exception {
+        target(
+                "CREATE TABLE archive (k int, v text); INSERT INTO archive VALUES (-1, 'precious')",
+                "CREATE TABLE attached (k int, v text) PARTITION BY RANGE (k); CREATE TABLE recent PARTITION OF attached FOR VALUES FROM (0) TO (9)");
+        createSink("attached", 3);
+        eventually(() ->
+                target("DELETE FROM attached WHERE k = 1; ALTER TABLE attached ATTACH PARTITION archive DEFAULT"));
+        awaitHeldByPrecious("attached");
+        trial.sql("DELETE FROM orders.attached WHERE k = 2", "DROP SINK attached");
+        assertKeepsPrecious("attached", sink("attached"));
+        target("ALTER TABLE attached DETACH PARTITION archive");
+        trial.sql(sink("attached"));
+        awaitEqual("attached");
+    }
+
+    @Test
+    void keepsAnOldRowOfAnothersInATableThatHasNoDigest() throws Exception {
+        createSink("upgraded", 3);
+        trial.sql("ALTER SINK upgraded STOP", "DELETE FROM orders.upgraded WHERE k = 2");
+        target("DELETE FROM upgraded WHERE k = 1; INSERT INTO upgraded VALUES (-1, 'precious')");
+        forgetNotes("upgraded");
+        trial.sql("ALTER SINK upgraded START");
+        awaitHeldByPrecious("upgraded");
+        target("DELETE FROM upgraded WHERE k = -1");
+        awaitEqual("upgraded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE", "DELETE FROM"})
+    void keepsARefilledTableThatHasNoDigest(String emptying) throws Exception {
+        String name = "reused_" + emptying.length();
+        target("CREATE TABLE " + name + " (k int, v text, own int)");
+        createSink(name, 3);
+        trial.sql("ALTER SINK " + name + " STOP");
+        forgetNotes(name);
+        target(emptying + " " + name, "INSERT INTO " + name + " VALUES (1, 'precious')");
+        trial.sql("ALTER SINK " + name + " START");
+        awaitHeldByPrecious(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VACUUM FULL %s", "UPDATE %s SET own = 1 WHERE k < 3"})
+    void aNewSinkTakesATendedTableThatHasNoDigest(String care) throws Exception {
+        String name = "tended_" + care.length();
+        target("CREATE TABLE " + name + " (k int, v text, own int)");
+        createSink(name, 3);
+        trial.sql(
+                "DROP SINK " + name,
+                "DELETE FROM orders." + name + " WHERE k = 3",
+                "REFRESH MATERIALIZED VIEW " + name);
+        forgetNotes(name);
+        target(care.formatted(name));
+        trial.sql(sink(name));
+        awaitEqual(name);
+    }
+
+    @Test
+    void goesOnWithoutItsWrittenKeys() throws Exception {
+        createSink("keyless", 3);
+        trial.sql("DROP SINK keyless", "DELETE FROM orders.keyless WHERE k = 3", "REFRESH MATERIALIZED VIEW keyless");
+        target("DROP TABLE "
+                + target("SELECT objoid::regclass FROM pg_description WHERE description LIKE '%\"keyless\"'")
+                        .getFirst());
+        trial.sql(sink("keyless"));
+        awaitEqual("keyless");
+    }
+
+    @Test
+    void commitsNothingAfterADropThatCouldNotLogIn() throws Exception {
+        target("""
+                CREATE ROLE barred SUPERUSER LOGIN PASSWORD 'p'; CREATE TABLE words (v text PRIMARY KEY); INSERT INTO words VALUES ('v1'), ('late');
+                CREATE TABLE barred (k int, v text REFERENCES words DEFERRABLE INITIALLY DEFERRED)""");
+        trial.createView("barred", 1);
+        trial.sql(sink("barred").replaceFirst("//.*@", "//barred:p@"));
+        awaitEqual("barred");
+        try (Connection user = server.connect()) {
+            user.setAutoCommit(false);
+            user.createStatement().execute("SELECT FROM words WHERE v = 'late' FOR UPDATE");
+            trial.sql("UPDATE orders.barred SET v = 'late'");
+            server.await("EXISTS (SELECT FROM pg_locks WHERE NOT granted)");
+            target("ALTER ROLE barred NOLOGIN");
+            trial.sql("DROP SINK barred");
+        }
+        server.await("NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'barred')");
+        assertThat(target("SELECT v FROM barred")).containsExactly("v1");
     }
 
     @Test
@@ -234,8 +342,7 @@ class TableIntegrityTest {
                 List.of(columns + ") PARTITION BY HASH (v)", "partitioned by something outside the key"),
                 List.of(columns + "); CREATE TABLE heir () INHERITS (unfit)", "inherits"),
                 List.of(columns + ", more int NOT NULL)", "has no default"),
-                List.of(columns + " GENERATED ALWAYS AS (k::text) STORED)", "GENERATED ALWAYS"),
-                List.of(columns + " UNIQUE); CREATE TABLE referring (v text REFERENCES unfit (v))", "DEFERRABLE"))) {
+                List.of(columns + " GENERATED ALWAYS AS (k::text) STORED)", "GENERATED ALWAYS"))) {
             target(each.getFirst());
             trial.assertRefused("55000", each.getLast(), sink("unfit"));
             target("DROP TABLE unfit CASCADE");
@@ -256,6 +363,27 @@ class TableIntegrityTest {
         trial.sql("UPDATE orders." + name + " SET v = 'v' || (3 - id) WHERE id <= 2");
         awaitEqual(name);
         assertThat(target("SELECT own FROM " + name + " ORDER BY k")).isEqualTo(own);
+    }
+
+    @Test
+    void letsRowsTradeValuesThoughTheyMayNotBeDeleted() throws Exception {
+        target("""
+                CREATE TABLE watched (k int PRIMARY KEY, v text NOT NULL UNIQUE); CREATE UNIQUE INDEX lowered ON watched (lower(v));
+                COMMENT ON INDEX lowered IS 'kept'; CREATE TABLE watching (k int REFERENCES watched ON DELETE CASCADE)""");
+        createSink("watched", 3);
+        String indexes =
+                "SELECT concat(pg_get_indexdef(indexrelid), obj_description(indexrelid)) FROM pg_index WHERE indrelid = 'watched'::regclass ORDER BY 1";
+        List<String> before = target("INSERT INTO watching VALUES (1)", indexes);
+        trial.sql("UPDATE orders.watched SET v = 'v' || (3 - id) WHERE id <= 2");
+        awaitEqual("watched");
+        assertThat(target(indexes)).isEqualTo(before);
+        assertThat(target("TABLE watching")).containsExactly("1");
+
+        target("CREATE TABLE referring (v text REFERENCES watched (v))");
+        trial.sql("UPDATE orders.watched SET v = 'v' || id");
+        trial.awaitReason("watched", "DEFERRABLE");
+        eventually(() -> target("DROP TABLE referring"));
+        awaitEqual("watched");
     }
 
     @Test

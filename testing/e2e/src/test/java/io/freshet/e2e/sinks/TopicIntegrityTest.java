@@ -115,6 +115,19 @@ class TopicIntegrityTest {
     }
 
     @Test
+    void takesNoRecordForASinksBecauseItHasItsHeaders() throws Exception {
+        createSink("original", 1);
+        ConsumerRecord<String, String> first = topics.records("original").getFirst();
+        trial.createView("mirrored", 0);
+        topics.send(new ProducerRecord<>("mirrored", null, first.key(), first.value(), first.headers()));
+        trial.assertRefused("55000", "records that no sink wrote", topics.sink("mirrored"));
+
+        topics.send(new ProducerRecord<>("original", null, "theirs", "precious", first.headers()));
+        trial.awaitReason("original", "records that no sink wrote");
+        assertThat(topics.values("original")).contains("precious");
+    }
+
+    @Test
     void overwritesARowThatSomebodyElseHasChanged() throws Exception {
         createSink("forged", 3);
         topics.send("forged", null, "{\"k\":1}", "forged");

@@ -69,9 +69,13 @@ record Topics(KafkaBroker broker) {
     }
 
     void send(String topic, @Nullable Integer partition, String key, @Nullable String value) throws Exception {
+        send(new ProducerRecord<>(topic, partition, key, value));
+    }
+
+    void send(ProducerRecord<String, String> record) throws Exception {
         try (KafkaProducer<String, String> other =
                 new KafkaProducer<>(settings(), new StringSerializer(), new StringSerializer())) {
-            other.send(new ProducerRecord<>(topic, partition, key, value)).get();
+            other.send(record).get();
         }
     }
 

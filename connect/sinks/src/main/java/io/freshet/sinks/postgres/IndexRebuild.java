@@ -1,0 +1,38 @@
+package io.freshet.sinks.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.util.List;
+
+/** The statements that drop one of a table's other unique indexes, and that make it again as it was. */
+record IndexRebuild(String drop, String create) {
+    /** It leaves out an index with anything that its definition doesn't tell, and one on which something else rests. */
+    private static final String OF_INDEXES = """
+            SELECT CASE WHEN c.oid IS NULL THEN format('DROP INDEX %s;', i.oid::regclass)
+                    ELSE format('ALTER TABLE %s DROP CONSTRAINT %I;', indrelid::regclass, conname) END,
+                CASE WHEN c.oid IS NULL THEN pg_get_indexdef(i.oid)
+                    ELSE format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L',
+                        indrelid::regclass, conname, pg_get_constraintdef(c.oid), obj_description(c.oid, 'pg_constraint')) END
+                    || format('; COMMENT ON INDEX %s IS %L;', i.oid::regclass, obj_description(i.oid, 'pg_class'))
+            FROM pg_index JOIN pg_class i ON i.oid = indexrelid LEFT JOIN pg_constraint c ON conindid = i.oid
+            WHERE indrelid = to_regclass(?) AND relname = ANY (?) AND relkind = 'i' AND NOT relispartition AND indimmediate AND indisvalid
+                AND NOT indisclustered AND NOT indisreplident AND reltablespace = 0 AND (c.oid IS NULL OR reloptions IS NULL)
+                AND NOT EXISTS (SELECT FROM pg_depend WHERE deptype = 'n'
+                    AND (refclassid, refobjid) IN (('pg_class'::regclass, i.oid), ('pg_constraint'::regclass, c.oid)))""";
+
+    /** Runs an update without those indexes, and says whether that worked. Readers of the table wait until the transaction ends. */
+    static boolean around(String update, TargetTable table, TargetConnection connection) throws SQLException {
+        List<IndexRebuild> rebuilds = connection.query(
+                OF_INDEXES,
+                row -> new IndexRebuild(row.getString(1), row.getString(2)),
+                table.quoted(),
+                table.otherIndexes().stream().map(TableLayout.Index::name).toArray(String[]::new));
+        // A table with checks pending can't be altered, and while the lock is awaited every new reader waits too.
+        return !rebuilds.isEmpty()
+                && connection.attempt("SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL lock_timeout = '1s';"
+                        + rebuilds.stream().map(IndexRebuild::drop).collect(joining())
+                        + "SET CONSTRAINTS ALL DEFERRED;" + update + "; SET CONSTRAINTS ALL IMMEDIATE;"
+                        + rebuilds.stream().map(IndexRebuild::create).collect(joining()));
+    }
+}

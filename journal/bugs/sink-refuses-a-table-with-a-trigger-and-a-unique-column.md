@@ -1,0 +1,16 @@
+# A sink refused a table with a trigger and a unique column
+
+**Found by** a model testing [the fix for traded values](sink-stops-when-two-rows-trade-a-unique-value.md), which caused it. `bugs/promise/sink-refuses-a-table-with-a-trigger-and-a-unique-column.py`.
+
+**How it showed.** `CREATE SINK` refused a table that the manual allows, and that 0.4.0 took.
+
+**Cause.** It refused whatever could not have its rows deleted and inserted again, in case they should ever trade values. Most never do.
+
+**Fix.** It takes the table. At a trade it drops the index, updates the rows and makes the index again, in one transaction. Going by way of null was rejected: triggers would see rows that never existed, and a cascade would spread the null.
+
+**What is left.** A trade still holds the sink up, with the advice to make the constraint deferrable, if the role doesn't own the table, a foreign key refers to that very index, or the index is partitioned or has
+properties that its definition lacks.
+
+**Test.** `TableIntegrityTest.letsRowsTradeValuesThoughTheyMayNotBeDeleted`.
+
+**Cost.** Readers wait while the index is built.
