@@ -35,7 +35,7 @@ though it and its folder are synced. No row was lost, and the node's log was not
 | A model in Python of the same links, renames and syncs, with 500 files | 43 | Nothing was lost. |
 | The model with new folders for each cut, to meet [a known harm of `e2fsck`](bugs/commands-never-synced-their-files.md) | 33 | Nothing was lost. |
 
-**The cause of the replica's damage is still unknown.** The manual asks for a file system with a journal, and no damage has been seen on one. Three things changed.
+The likely cause [was found later](bugs/e2fsck-overwrites-synced-files.md). The manual asks for a file system with a journal, and no damage has been seen on one. Three things changed.
 
 - An empty file is now made from the manifest, whatever the disk has under its name.
 - A member that was asked for a checkpoint which it had replaced logged the same complaint, of that checkpoint's first file, which is often the `.log`.

@@ -3,7 +3,7 @@
 Promise 1. docs/start/install.md asks only for "a disk that honours fsync". Disk.saveMap: "Durably saves one of this disk's maps".
 Steps: on a disk that can lose power (power.py; ext4 without a journal), load tables that spill, through several checkpoints. Cut the
 power, run e2fsck as a boot would, and `up`, up to five times. (The small settings only save loading gigabytes.)
-Expected: the cluster starts, no voter finds its checkpoint damaged, and every row is there.
+Expected: the cluster starts, no node finds a checkpoint damaged, and every row is there.
 Got: voters drop their checkpoints, because one empty file of each is missing: RocksDB's NNNNNN.log, which the checkpoint copies and
 nobody ever syncs. The log before the checkpoint is gone, so when all three do so after one cut, the source never starts again.
 """
@@ -15,7 +15,7 @@ from harness import Cluster, attempt, verdict
 from power import Disk, run
 
 TABLES, ROWS, damaged = 30, 5000, set()
-disk = Disk(os.environ.get("POWER_FS", "ext4-no-journal"))
+disk = Disk(os.environ.get("POWER_FS", "ext4-bare"))
 cluster = Cluster(
     "--sources",
     "a",
@@ -47,8 +47,8 @@ for cut in range(5):
         capture_output=True,
         text=True,
     )
-    damaged |= {name for name in cluster.logs_with(".log is damaged or missing") if name in ("a-1", "a-2", "a-3")}
-    print(f"cut {cut + 1}: voters that have dropped a checkpoint for an empty file: {sorted(damaged)}")
+    damaged |= set(cluster.logs_with("is damaged or missing"))
+    print(f"cut {cut + 1}: nodes that have dropped a checkpoint: {sorted(damaged)}")
     if up.returncode:
         verdict(
             False,
@@ -60,4 +60,4 @@ for cut in range(5):
         [((cut + 1) * ROWS,)]
     ] * TABLES:
         verdict(False, f"after cut {cut + 1}, each table should have {(cut + 1) * ROWS} rows: {counts}")
-verdict(not damaged, f"every row is there; voters that dropped a checkpoint: {sorted(damaged)}")
+verdict(not damaged, f"every row is there; nodes that dropped a checkpoint: {sorted(damaged)}")

@@ -14,4 +14,7 @@ A replica that is cut off only from an idle source still passes.
 
 **Wrong guess.** The test first expected the command to restart the cut-off replica instead, and hung. The command waits for the first of a group, as it does when the second is down.
 
+**A hole in the first fix.** On a very busy machine the test's replica was cut off before any keeper had heard it, and the test waited in vain for an overdue heartbeat. The fix took such a node for well,
+as it would after the controller's voters had restarted. Now it does so only if no keeper answers at all, and the test goes on in either case.
+
 **Cost.** Each look at stand-ins asks the controller for the heartbeats.

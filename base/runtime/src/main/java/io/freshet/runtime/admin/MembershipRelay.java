@@ -1,6 +1,7 @@
 package io.freshet.runtime.admin;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -73,24 +74,47 @@ public final class MembershipRelay {
         return PROTOCOL.id().equals(protocolId);
     }
 
-    /** For a command: asks a few nodes once, and calls back when one has answered or all have refused. */
+    /**
+     * For a command: asks a few controllers and gateways once, and calls back when one has answered or all have refused. They may all have
+     * moved, so other nodes are asked if these refuse or are late. Those hear of changes later, and their answer ends no wait for the first.
+     */
     public static void ask(Env env, Runnable done) {
-        List<String> asked = Stream.of(Role.CONTROLLER, Role.GATEWAY)
+        List<String> first = Stream.of(Role.CONTROLLER, Role.GATEWAY)
                 .flatMap(role -> env.config().names(role).stream().limit(3))
                 .toList();
-        Set<String> open = new HashSet<>(asked);
-        for (String node : asked) {
+        List<String> others = Stream.of(Role.values())
+                .flatMap(role -> env.config().names(role).stream().limit(FAN_OUT))
+                .filter(node -> !first.contains(node))
+                .toList();
+        Timer ifLate = env.schedule(TICK, () -> askEach(env, others, () -> {}, () -> {}));
+        Runnable answered = () -> {
+            ifLate.cancel();
+            done.run();
+        };
+        askEach(env, first, answered, () -> {
+            ifLate.cancel();
+            askEach(env, others, done, done);
+        });
+    }
+
+    private static void askEach(Env env, List<String> nodes, Runnable onAnswer, Runnable onAllRefused) {
+        Set<String> open = new HashSet<>(nodes);
+        if (open.isEmpty()) {
+            onAllRefused.run();
+        }
+        for (String node : nodes) {
             Link.Listener<News> listener = new Link.Listener<>() {
                 @Override
                 public void onMessage(News news) {
+                    open.clear();
                     news.tell(env);
-                    done.run();
+                    onAnswer.run();
                 }
 
                 @Override
                 public void onClosed() {
                     if (open.remove(node) && open.isEmpty()) {
-                        done.run();
+                        onAllRefused.run();
                     }
                 }
             };

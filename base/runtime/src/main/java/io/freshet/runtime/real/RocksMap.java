@@ -228,12 +228,16 @@ final class RocksMap implements DiskMap {
     private <T extends @Nullable Object> T hold(
             String verb, Object holder, Predicate<RocksDBException> isDamage, RocksMaps.Work<T> work) {
         try {
-            return RocksMaps.<T>attempt(verb, database.folder, work);
-        } catch (DiskException e) {
-            if (e.getCause() instanceof RocksDBException cause && isDamage.test(cause)) {
-                maps.reportDamage(e);
-            }
-            throw e;
+            return RocksMaps.<T>attempt(verb, database.folder, () -> {
+                try {
+                    return work.run();
+                } catch (RocksDBException e) {
+                    if (isDamage.test(e)) {
+                        maps.reportDamage(RocksMaps.failure(verb, database.folder, e));
+                    }
+                    throw e;
+                }
+            });
         } finally {
             Reference.reachabilityFence(holder);
         }

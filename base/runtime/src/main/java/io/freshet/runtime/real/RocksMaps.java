@@ -85,8 +85,12 @@ final class RocksMaps {
         try {
             return work.run();
         } catch (IOException | RocksDBException e) {
-            throw new DiskException("cannot " + verb + " " + path + ": " + e.getMessage(), e);
+            throw failure(verb, path, e);
         }
+    }
+
+    static DiskException failure(String verb, Path path, Exception cause) {
+        return new DiskException("cannot " + verb + " " + path + ": " + cause.getMessage(), cause);
     }
 
     static void delete(Path folder) {

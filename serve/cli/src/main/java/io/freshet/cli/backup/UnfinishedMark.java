@@ -89,6 +89,9 @@ final class UnfinishedMark implements Closeable {
     }
 
     private static CommandException taken(Path dir) {
-        return new CommandException(dir + " exists already, and a new history needs a new folder");
+        String advice = Files.exists(new ClusterFolder(dir).configFile())
+                ? ". If a restore into it was interrupted, all was loaded: run freshet up there, or with agents freshet apply"
+                : "";
+        return new CommandException(dir + " exists already, and a new history needs a new folder" + advice);
     }
 }

@@ -294,7 +294,7 @@ public final class Steering implements AutoCloseable {
         Map<String, Long> positions = new HashMap<>();
         admin.reports(nodes).forEach((name, report) -> {
             Heard last = roll.get(name);
-            if (report.status().ready() && (last == null || !last.isOverdue(asked))) {
+            if (report.status().ready() && (last == null ? roll.isEmpty() : !last.isOverdue(asked))) {
                 positions.put(name, report.status().position());
             }
         });

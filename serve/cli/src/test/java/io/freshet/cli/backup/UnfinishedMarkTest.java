@@ -26,6 +26,16 @@ class UnfinishedMarkTest {
         assertThatThrownBy(() -> UnfinishedMark.claim(dir)).hasMessageContaining("exists already");
     }
 
+    @Test
+    void aRestoreThatHadOnlyItsGatewaysLeftToStartSaysSo() throws IOException {
+        try (UnfinishedMark mark = UnfinishedMark.claim(dir)) {
+            Files.createFile(new ClusterFolder(dir).configFile());
+            mark.finish();
+        }
+
+        assertThatThrownBy(() -> UnfinishedMark.claim(dir)).hasMessageContaining("run freshet up");
+    }
+
     /** As when the folder is filled between a restore's look at it and its making the mark. */
     @Test
     void aMarkThatCameAfterTheRestGivesNoRight() throws IOException {

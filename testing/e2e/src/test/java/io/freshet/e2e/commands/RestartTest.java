@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -127,10 +128,11 @@ class RestartTest {
             cluster.freshet("fault", "isolate", "a-r2").succeeded();
             try (Admin admin = new Admin(cluster.config());
                     Steering steering = new Steering(LocalCluster.open(cluster.dir()), _ -> {})) {
-                TestCluster.await("its heartbeat is overdue", () -> {
+                TestCluster.await("others have been heard, and it never was or is overdue", () -> {
                     long asked = System.nanoTime();
-                    Heard last = admin.roll(Duration.ofSeconds(1)).get("a-r2");
-                    return last != null && last.isOverdue(asked);
+                    Map<String, Heard> roll = admin.roll(Duration.ofSeconds(1));
+                    Heard last = roll.get("a-r2");
+                    return last == null ? !roll.isEmpty() : last.isOverdue(asked);
                 });
 
                 // The first of each group goes before the second of any.

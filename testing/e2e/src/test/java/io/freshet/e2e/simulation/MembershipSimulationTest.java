@@ -3,6 +3,7 @@ package io.freshet.e2e.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -70,6 +71,24 @@ class MembershipSimulationTest {
         assertThat(operator.config().nodes())
                 .contains(moved)
                 .hasSize(known.nodes().size() + 1);
+    }
+
+    @Test
+    void aCommandThatReachesNoControllerOrGatewayLearnsTheMembershipFromAnotherNode() {
+        Scenario scenario = new Scenario(1, 1);
+        Simulation sim = scenario.sim;
+        Env command = sim.tool("command");
+        Operator operator = new Operator(scenario);
+        operator.join(Role.WORKER);
+        sim.runUntil(operator::isDone);
+        sim.runFor(Duration.ofSeconds(2));
+        sim.network().cut((from, to) -> from.equals("command") && to.matches("(controller|gateway).*"));
+        assertThat(command.config().membership()).isNotEqualTo(operator.config().membership());
+
+        command.execute(() -> MembershipRelay.ask(command, () -> {}));
+        sim.runFor(Duration.ofSeconds(1));
+
+        assertThat(command.config().membership()).isEqualTo(operator.config().membership());
     }
 
     @Test
