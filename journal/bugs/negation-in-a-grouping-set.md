@@ -24,3 +24,6 @@ row when all its columns are keys, and `DISTINCT id + 2 ... ORDER BY id + (1 + 1
 with the keys `c < 1` and `c > 2`, and `id IN (1, 3, c)` with the keys `id IN (1, 3)` and `id = c`.
 So is a key with an `IN` subquery that is used again under `CASE` or `coalesce`. A key that simplifies to a bare column, such as `NOT NOT b`,
 still differs in subtotals if only the primary key lets the query use `b`.
+
+**Later.** The last two are fixed, from cluster version 6: keys are matched without their subqueries' guards, and a column that only the primary key allows
+is the key that simplifies to it. Lines of `inlining.sql` hold both.

@@ -26,5 +26,7 @@ My first `InheritedOrders.ignored` blanked only the keys that decide. With those
 That includes one whose window never had a tie, unless a table's key proves it. Where such a window reads a set-returning function over a view or a table of Freshet's without a key,
 no column of that input can be dropped, as was already so with `row_number()` and `array_agg`.
 
-**Still open.** A tester showed that this last cost also hits a window with an order of its own (`window-over-a-set-returning-function-pins-every-column`), where the release let the column go.
-Nothing proves that such an order leaves no ties, and without the column two rows' results would be interleaved. A refusal is better than that, so the fix stays.
+**A window with an order of its own.** A tester showed that this last cost also hit `lag(n) OVER (ORDER BY id, n)` (`window-over-a-set-returning-function-pins-every-column`).
+The outer columns are there only so that a later key, the function's order, doesn't interleave two rows' results. If the window's own keys include all the later ones,
+they decide nothing that PostgreSQL settles, and are left out (`Orders.breakingTies`, and a case of `InheritedOrderTest.NOT_BY_D`). Leaving them out under every
+`ORDER BY` was rejected: where that has ties, the results would be interleaved. There the view does need the columns.

@@ -24,3 +24,5 @@ no rows), and drops the length of an array's elements in a slice and in `ARRAY()
 `pg_typeof` or in the select list of an `EXISTS`, which stays with the subquery, and one in a `WINDOW` that nothing uses, which is ignored.
 
 **Cost.** None was measured.
+
+**Later.** Those aggregates now count where they are written (`WrittenCalls.mentioning`), and an unused `WINDOW` is bound. Lines of `inlining.sql` hold that.

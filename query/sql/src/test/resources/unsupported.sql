@@ -39,3 +39,5 @@ SELECT count(*) OVER (PARTITION BY NOT a >= 2) FROM s.t GROUP BY ROLLUP (a < 2, 
 SELECT DISTINCT a < 2, NOT a >= 2 FROM s.t GROUP BY ROLLUP (a < 2, NOT a >= 2)
 SELECT rank() OVER (ORDER BY v) FROM (SELECT a::varchar(5) AS v FROM s.t) k GROUP BY GROUPING SETS (v::text, v)
 SELECT rank() OVER (ORDER BY n) FROM (SELECT a::numeric(6, 2) AS n FROM s.t) k GROUP BY CUBE (n::numeric, n)
+CREATE FUNCTION f() RETURNS SETOF s.t LANGUAGE sql AS 'TABLE s.t'
+CREATE FUNCTION f(x s.t.a%TYPE) RETURNS int RETURN x

@@ -17,6 +17,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Big inputs and deep plans. Work is counted in checkpoints, of which there is one for each chunk of rows. */
@@ -110,6 +111,17 @@ class ScaleTest {
 
         assertThat(chunks).isLessThan(FEW_CHUNKS);
         assertThat(contents.lines(view)).singleElement().isNotEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED.code());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 20000000", "700, 54000"})
+    void anAggregatedValueMayBeAsLongAsAnyOther(int each, String outcome) {
+        ViewDef view = schema.view("v", "SELECT length(string_agg(repeat('x', k), '')) FROM s.big");
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.feed(big, rows(ROWS, _ -> each));
+        ranges.completeStep(contents);
+
+        assertThat(contents.lines(view)).containsExactly(outcome);
     }
 
     @Test

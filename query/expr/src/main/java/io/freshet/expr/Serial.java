@@ -2,6 +2,7 @@ package io.freshet.expr;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The default of a serial key. A source puts the next number in its place as it inserts a row. Anywhere else it is an error. */
@@ -18,6 +19,13 @@ public final class Serial {
 
     public static boolean isNext(Datum value) {
         return value instanceof Datum.Failure(SqlError error) && error.message().equals(MISPLACED);
+    }
+
+    /** The name that a column's default is shown with, if it is a serial key's. */
+    public static Optional<String> sequenceOf(@Nullable Expr expression) {
+        return isDefault(expression) && expression instanceof Expr.Literal(Datum.Failure(SqlError error), SqlType _)
+                ? Optional.ofNullable(error.detail())
+                : Optional.empty();
     }
 
     public static boolean isDefault(@Nullable Expr expression) {

@@ -189,6 +189,19 @@ class CostlyArgumentsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[0,0,0,0][0,0,0,0].keyvalue()", ".a.string()"})
+    void theItemsThatAPathMakesCountAsMemory(String maker) {
+        Resolver resolver = new Resolver();
+        Evaluator first = Evaluator.compile(resolver.function(
+                "jsonb_path_query_first",
+                List.of(new Expr.Column(0, SqlType.JSONB), Exprs.unknown("$" + "[0,0,0,0]".repeat(9) + maker))));
+        Vector[] row = row(List.of(ValueType.of(SqlType.JSONB).parse("{\"a\": \"" + "x".repeat(5000) + "\"}")));
+
+        assertThatThrownBy(() -> Allowance.within(() -> first.evaluate(row, 1)))
+                .hasMessageContaining("there is no room");
+    }
+
     @Test
     void theTreeOfADocumentAndThePartsOfATemplateCountAsMemory() {
         String document = "[" + "{},".repeat(20_000_000) + "{}]";

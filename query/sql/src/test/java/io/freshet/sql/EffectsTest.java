@@ -2,8 +2,12 @@ package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.sql.bound.Effect;
+import io.freshet.sql.bound.SystemObjects;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +64,31 @@ class EffectsTest {
             })
     void anyOtherIsAccepted(String write) {
         assertThat(catalog.outcome(write)).isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        SELECT current_setting('a.x'), set_config('a.x', 'new', false) FROM s.t          | 0A000
+        SELECT set_config('a.x', concat(current_setting('A.x'), 'x'), false), unnest('{1,2}'::int[]) | 0A000
+        SELECT set_config('a.x', note, false), current_setting('a.x') FROM s.t           | 0A000
+        SELECT set_config('a.x', 'new', false) WHERE current_setting('a.x') = 'old'      | 0A000
+        SELECT current_setting('a.x'), set_config('a.x', 'new', false)                   | ok
+        SELECT set_config('a.x', 'new', false), current_setting('a.x') FROM s.t          | ok
+        SELECT current_setting('a.y'), set_config('a.x', 'new', false) FROM s.t          | ok
+        """)
+    void aSelectIsRefusedIfItsRowsWouldReadAndChangeASettingByTurns(String query, String outcome) {
+        SystemObjects settings = new SystemObjects() {
+            @Override
+            public Optional<SessionFunction> function(String schema, String name, int arguments) {
+                return Optional.of(new SessionFunction(
+                                List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOLEAN)
+                                        .subList(0, arguments),
+                                SqlType.TEXT,
+                                false))
+                        .filter(_ -> name.matches("current_setting|set_config"));
+            }
+        };
+        assertThat(catalog.outcome(query, settings)).isEqualTo(outcome);
     }
 
     @ParameterizedTest

@@ -194,6 +194,21 @@ class FollowedMeaningsTest {
                 .hasMessageContaining("lacks materialized view v");
     }
 
+    @Test
+    void aPlainViewOfLiteralsAndADefaultFollowTheDatabaseBesideThem() {
+        follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());
+        for (Parsed parsed : Sql.parse("CREATE VIEW labels AS SELECT upper('é') AS label;"
+                + "CREATE FUNCTION title(word text DEFAULT upper('é')) RETURNS text RETURN word")) {
+            Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);
+            catalog = catalog.apply(
+                    ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).changes());
+        }
+
+        assertThat(bind("v", "SELECT label, title() FROM shop.orders, labels").plan())
+                .isEqualTo(bind("w", "SELECT label, title(upper('é')) FROM shop.orders, (SELECT upper('é') AS label) l")
+                        .plan());
+    }
+
     private void dropState() {
         follow(List.of(catalog.table(10).orElseThrow().withoutColumn(1)));
     }

@@ -53,6 +53,7 @@ class InheritedOrderTest {
             "SELECT ARRAY(SELECT id FROM " + ORDERED + ")");
     static final List<String> NOT_BY_D = List.of(
             "SELECT id FROM " + ORDERED,
+            "SELECT id, lag(n) OVER (ORDER BY id, n) FROM %s, generate_series(1, c) n",
             "SELECT id, rank() OVER (ORDER BY c), sum(id) OVER () FROM " + ORDERED,
             "SELECT id, lead(id) OVER (ORDER BY c) FROM (SELECT * FROM %s) q",
             "SELECT id, lead(id) OVER () FROM (SELECT * FROM %s ORDER BY c) q");

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Exprs;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Command;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views and functions that use each other: their export, and their limits. */
 class StoredQueriesTest {
@@ -90,6 +93,26 @@ class StoredQueriesTest {
                         "DEFAULT '2020-01-02'",
                         "day - '2020-01-01'::date",
                         "SELECT ''today''::date");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aReplacementTakesAlongTheViewsThatAnEarlierOneHasYetToSwitch(int rate) {
+        String replace = "CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN ";
+        Catalog first = run(
+                replace + "1; CREATE VIEW p AS SELECT rate(); CREATE MATERIALIZED VIEW v AS TABLE p;" + replace + "2");
+
+        Bound.Define second = (Bound.Define) Sql.bind(
+                        Sql.parse(replace + rate).getFirst(),
+                        new Environment(first, SystemObjects.NONE, ids::incrementAndGet),
+                        List.of())
+                .statement();
+
+        assertThat(second.changes())
+                .filteredOn(CatalogChange.ReplaceView.class::isInstance)
+                .singleElement()
+                .matches(change -> ColumnUse.evaluates(
+                        ((CatalogChange.ReplaceView) change).view().plan(), Exprs.int4(rate)));
     }
 
     @Test

@@ -51,8 +51,12 @@ final class TestCatalog {
 
     /** The SQLSTATE that refuses the statement, or "ok". */
     String outcome(String statement) {
+        return outcome(statement, SystemObjects.NONE);
+    }
+
+    String outcome(String statement, SystemObjects system) {
         try {
-            bind(statement);
+            bind(statement, system, List.of());
             return "ok";
         } catch (SqlException refusal) {
             return refusal.state().code();

@@ -64,7 +64,7 @@ final class ItemMethods {
         if (!item.isNumber()) {
             throw unfit(method);
         }
-        return item.decimalValue();
+        return Numerics.charged(item.decimalValue());
     }
 
     /** A number or a string, read as this type. */

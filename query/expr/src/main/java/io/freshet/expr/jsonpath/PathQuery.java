@@ -65,7 +65,8 @@ public final class PathQuery {
     private List<JsonNode> found(Input input) {
         List<JsonNode> items = new ArrayList<>();
         try {
-            walk(input).emit(path.root(), Walk.into(items));
+            Walk walk = walk(input);
+            walk.emit(path.root(), walk.into(items));
         } catch (Misfit misfit) {
             suppressed(misfit, input);
         }

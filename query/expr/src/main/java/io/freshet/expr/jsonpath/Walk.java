@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
@@ -32,6 +33,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** One run of a path over one document. Items go to a sink one by one, so a search can stop before it meets an error. */
 final class Walk {
@@ -44,6 +46,8 @@ final class Walk {
     }
 
     private static final Sink FIRST = _ -> true;
+    private static final int BYTES_OF_A_PAIR = 320;
+    private static final int BYTES_OF_A_SCALAR = 128;
 
     private final JsonNode root;
     private final JsonNode variables;
@@ -54,6 +58,12 @@ final class Walk {
     private boolean quiet;
     private JsonNode current;
     private int lastIndex;
+
+    /** The memory of the new nodes that are on their way to a sink. Other items are parts of the document. */
+    private long passingBytes;
+
+    /** The memory of all the lists of items that are still needed. */
+    private long keptBytes;
 
     Walk(PathQuery query, PathQuery.Input input) {
         this.root = input.document();
@@ -76,18 +86,47 @@ final class Walk {
         return items;
     }
 
-    static Sink into(List<JsonNode> items) {
+    Sink into(List<JsonNode> items) {
+        long others = passingBytes;
         return item -> {
             items.add(item);
             Errors.checkValueSize((long) Long.BYTES * items.size());
+            keptBytes += 2 * Long.BYTES + passingBytes - others;
+            Allowance.require(keptBytes);
             return false;
         };
+    }
+
+    /** Hands on an item that the path has made. */
+    private boolean made(JsonNode item, Sink sink) {
+        long length = item.isTextual()
+                ? item.textValue().length()
+                : item.isNumber() ? item.decimalValue().unscaledValue().bitLength() / Byte.SIZE : 0;
+        long bytes = item.isObject() ? BYTES_OF_A_PAIR : BYTES_OF_A_SCALAR + length;
+        effort.add(length);
+        passingBytes += bytes;
+        try {
+            return sink.take(item);
+        } finally {
+            passingBytes -= bytes;
+        }
+    }
+
+    /** Work whose lists of items end with it. */
+    private <T> T briefly(Supplier<T> work) {
+        long before = keptBytes;
+        try {
+            return work.get();
+        } finally {
+            keptBytes = before;
+        }
     }
 
     /** Its items, with arrays' elements in their place in lax mode. */
     List<JsonNode> operand(Term term) {
         List<JsonNode> items = new ArrayList<>();
-        emit(term, item -> unwrapped(item, into(items)));
+        Sink keep = into(items);
+        emit(term, item -> unwrapped(item, keep));
         return items;
     }
 
@@ -102,16 +141,17 @@ final class Walk {
             case Access(Term base, Step step) -> emit(base, item -> step(step, item, sink));
             case Predicate predicate -> sink.take(decide(predicate).toItem());
             case Signed signed -> each(operand(signed.operand()), item -> sign(signed, item, sink));
-            case Arithmetic(String operator, Term left, Term right) -> {
-                List<JsonNode> lefts = operand(left);
-                List<JsonNode> rights = operand(right);
-                SqlState state = SqlState.SINGLETON_SQL_JSON_ITEM_REQUIRED;
-                yield sink.take(ItemMethods.arithmetic(
-                        operator,
-                        onlyNumber(lefts, state, "left operand of jsonpath operator " + operator),
-                        onlyNumber(rights, state, "right operand of jsonpath operator " + operator)));
-            }
+            case Arithmetic(String operator, Term left, Term right) ->
+                made(briefly(() -> arithmetic(operator, operand(left), operand(right))), sink);
         };
+    }
+
+    private static JsonNode arithmetic(String operator, List<JsonNode> lefts, List<JsonNode> rights) {
+        SqlState state = SqlState.SINGLETON_SQL_JSON_ITEM_REQUIRED;
+        return ItemMethods.arithmetic(
+                operator,
+                onlyNumber(lefts, state, "left operand of jsonpath operator " + operator),
+                onlyNumber(rights, state, "right operand of jsonpath operator " + operator));
     }
 
     private JsonNode variable(String name) {
@@ -123,10 +163,11 @@ final class Walk {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private static boolean sign(Signed signed, JsonNode item, Sink sink) {
+    private boolean sign(Signed signed, JsonNode item, Sink sink) {
         if (item.isNumber()) {
-            return sink.take(
-                    signed.negative() ? ItemMethods.number(item.decimalValue().negate()) : item);
+            return signed.negative()
+                    ? made(ItemMethods.number(item.decimalValue().negate()), sink)
+                    : sink.take(item);
         }
         if (sink == FIRST) {
             return false;
@@ -199,7 +240,7 @@ final class Walk {
 
     private int index(Term term) {
         SqlState state = SqlState.INVALID_SQL_JSON_SUBSCRIPT;
-        BigDecimal index = onlyNumber(all(term), state, "jsonpath array subscript");
+        BigDecimal index = briefly(() -> onlyNumber(all(term), state, "jsonpath array subscript"));
         return Misfit.unless(state, () -> (int) Integers.checked(index.toBigInteger(), TypeKind.INT4));
     }
 
@@ -232,7 +273,7 @@ final class Walk {
     private Truth decide(Predicate condition) {
         boolean outer = quiet;
         quiet = true;
-        Truth truth = conditions.decide(condition);
+        Truth truth = briefly(() -> conditions.decide(condition));
         quiet = outer;
         return truth;
     }
@@ -247,12 +288,12 @@ final class Walk {
 
     private boolean method(Method method, JsonNode item, Sink sink) {
         return switch (method.name()) {
-            case "type" -> sink.take(ItemMethods.apply(method, item));
+            case "type" -> made(ItemMethods.apply(method, item), sink);
             case "size" ->
                 isArrayLike(item, "item method .size()")
-                        && sink.take(IntNode.valueOf(item.isArray() ? item.size() : 1));
+                        && made(IntNode.valueOf(item.isArray() ? item.size() : 1), sink);
             case "keyvalue" -> unwrapped(item, each -> pairs(each, sink));
-            default -> unwrapped(item, each -> sink.take(ItemMethods.apply(method, each)));
+            default -> unwrapped(item, each -> made(ItemMethods.apply(method, each), sink));
         };
     }
 
@@ -270,7 +311,7 @@ final class Walk {
             ObjectNode pair = JsonNodeFactory.instance.objectNode();
             pair.set("id", id);
             pair.put("key", member.getKey()).set("value", known(member.getValue()));
-            if (sink.take(pair)) {
+            if (made(pair, sink)) {
                 return true;
             }
         }

@@ -20,6 +20,7 @@ import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.CatalogSets;
 import io.freshet.expr.function.FollowedTypeFunctions;
 import io.freshet.expr.function.SetFunctions;
+import io.freshet.expr.function.Signature;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.ValueType;
@@ -283,9 +284,7 @@ public final class Resolver {
 
     /** Makes text of what is still unknown, as a select list, GROUP BY or ORDER BY does. */
     public Expr settle(Expr operand) {
-        Expr latest = operand instanceof Expr.Param param && param.type().kind() == TypeKind.UNKNOWN
-                ? parameter(param.index())
-                : operand;
+        Expr latest = latest(operand);
         return latest.type().kind() == TypeKind.UNKNOWN
                 ? cast(latest, SqlType.TEXT, CastContext.IMPLICIT)
                 : withDefaultCollation(latest);
@@ -327,6 +326,39 @@ public final class Resolver {
 
     public static boolean canCast(SqlType from, SqlType to, CastContext context) {
         return CastRules.allows(from, to, context);
+    }
+
+    /** The overloads of a function or aggregate that PostgreSQL has built in, or Freshet. */
+    public static List<Signature> overloadsOf(String name) {
+        return Stream.concat(PostgresOverloads.of(name).stream(), Builtins.signatures(name).stream())
+                .toList();
+    }
+
+    /** The arguments of a function in SQL as its body sees them: all with the call's collation, which is not explicit there. */
+    public List<Expr> asParameters(List<Expr> arguments) {
+        Collated common = conventions.collationOf(arguments);
+        return arguments.stream()
+                .map(argument -> common != null
+                                && argument.type().isCollatable()
+                                && !common.asColumn()
+                                        .equals(argument.type().scalar().collated())
+                        ? Conventions.relabel(argument, argument.type().with(common.asColumn()))
+                        : argument)
+                .toList();
+    }
+
+    /** What a function's body gives, with the collation of these arguments or else the default, whatever the body has read. */
+    public Expr asResult(Expr value, List<Expr> arguments) {
+        return value.type().isCollatable()
+                ? Conventions.relabel(value, value.type().with(conventions.collationOf(arguments)))
+                : value;
+    }
+
+    /** A parameter with the type that it has been given since, or else the same. */
+    public Expr latest(Expr operand) {
+        return operand instanceof Expr.Param param && param.type().kind() == TypeKind.UNKNOWN
+                ? parameter(param.index())
+                : operand;
     }
 
     /** Whether the name is that of an aggregate function. */

@@ -9,7 +9,7 @@ import io.freshet.expr.TypeKind;
 /** The failures that several types and functions share, in PostgreSQL's words. */
 public final class Errors {
     /** The most bytes that a function may put in one value. */
-    private static final int MAX_VALUE_BYTES = 64 << 20;
+    public static final int MAX_VALUE_BYTES = 64 << 20;
 
     private Errors() {}
 

@@ -52,18 +52,6 @@ final class AggregateBinder {
         };
     }
 
-    Expr bind(Expression.Call call) {
-        if (call.options().withinGroup()) {
-            return orderedSet(call);
-        }
-        int before = scope.level().aggregateCalls;
-        List<Expr> given = new RowValues(context, scope, expressions).arguments(call);
-        if (scope.level().aggregateCalls > before) {
-            throw nested();
-        }
-        return bind(call, given);
-    }
-
     /** A call whose arguments are bound already. */
     Expr bind(Expression.Call call, List<Expr> given) {
         List<Sort> order = Lists.map(call.options().order(), expressions::sort);
@@ -101,7 +89,7 @@ final class AggregateBinder {
                         || (given.getFirst().type().isArray() && name.startsWith("json")));
     }
 
-    private static SqlException nested() {
+    static SqlException nested() {
         return new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
 
@@ -152,7 +140,7 @@ final class AggregateBinder {
         return levelFor(arguments).groupings.computeIfAbsent(arguments, _ -> context.ids.fresh(SqlType.INT4));
     }
 
-    private Expr orderedSet(Expression.Call call) {
+    Expr orderedSet(Expression.Call call) {
         String name = call.function().name();
         Expression.CallOptions options = call.options();
         if (!ORDERED_SETS.contains(name) || options.over() != null) {

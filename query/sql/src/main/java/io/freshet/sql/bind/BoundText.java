@@ -1,14 +1,18 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.ClusterVersion;
+import io.freshet.expr.Expr;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Reference;
 import io.freshet.plan.Wording;
+import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.syntax.Spans;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +30,19 @@ final class BoundText {
     /** Whether it has a literal such as {@code 'today'}, which a definition reads once. */
     boolean fixesTime;
 
+    private final @Nullable Spans spans;
+    private final IdentityHashMap<Expr, Spans.Span> strings = new IdentityHashMap<>();
     private final Map<Integer, Wording.Mention> known = new HashMap<>();
     private final SortedMap<Integer, Wording.Mention> mentions = new TreeMap<>();
     private final Map<Long, Reference> named = new LinkedHashMap<>();
 
     BoundText(@Nullable Wording stored) {
+        this(stored, null);
+    }
+
+    /** @param spans those of a definition whose literals name objects for good, as a view's do */
+    BoundText(@Nullable Wording stored, @Nullable Spans spans) {
+        this.spans = spans;
         this.stored = stored;
         if (stored != null) {
             stored.mentions().forEach(mention -> known.put(mention.start(), mention));
@@ -39,6 +51,17 @@ final class BoundText {
 
     Optional<Wording.Mention> meaningOf(Name name) {
         return Optional.ofNullable(known.get(name.start()));
+    }
+
+    void noteString(Expression.Text written, Expr value) {
+        if (spans != null) {
+            spans.of(written).ifPresent(span -> strings.put(value, span));
+        }
+    }
+
+    /** Where a literal stands, if what it names is settled when the text is written. */
+    Optional<Spans.Span> placeOf(Expr literal) {
+        return Optional.ofNullable(strings.get(literal));
     }
 
     void mention(Name name, Wording.Use use, QualifiedName meant, @Nullable Long inlined) {
@@ -57,6 +80,10 @@ final class BoundText {
     }
 
     /** Notes a relation, which the plan may turn out not to show. */
+    void name(Plan scan) {
+        name(Reference.of(new Plan.Project(scan, List.of())).getFirst());
+    }
+
     void name(Reference relation) {
         named.put(relation.relation(), relation);
     }

@@ -16,17 +16,21 @@ import io.freshet.sql.ast.Expression.CallOptions;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.WrittenCalls;
 import io.freshet.sql.syntax.Parser;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Binds calls of plain functions, set-returning ones and the session's, and hands on those of aggregates and window functions. */
+/** Binds one call. It takes those of plain functions, set-returning ones and the session's, and hands on those of aggregates and window functions. */
 final class CallBinder {
 
     private final Context context;
     private final Scope scope;
     private final ExpressionBinder expressions;
+    private @Nullable List<Expr> bound;
+    private boolean holdsAggregate;
 
     CallBinder(Context context, Scope scope, ExpressionBinder expressions) {
         this.context = context;
@@ -42,17 +46,21 @@ final class CallBinder {
         Optional<SystemObjects.SessionFunction> session = context.environment
                 .system()
                 .function(schema, name, call.arguments().size());
-        FunctionCalls made = new FunctionCalls(context, scope);
-        boolean mayBeMade = !made.candidates(function).isEmpty();
-        if (mayBeMade && (function.schema() != null || made.isKnown(function))) {
+        FunctionChoice choice = new FunctionChoice(context);
+        if (choice.isCertain(function)) {
             requirePlain(call);
-            return made.value(function, expressions.bindAll(call.arguments()));
+            return new FunctionCalls(context, scope).value(function, expressions.bindAll(call.arguments()));
+        }
+        if (call.options().equals(CallOptions.NONE)
+                && choice.mayCompete(function)
+                && choice.fitsBest(function, arguments(call))) {
+            return new FunctionCalls(context, scope).value(function, arguments(call));
+
         } else if (call.options().withinGroup()) {
-            return aggregates().bind(call);
+            return aggregates().orderedSet(call);
         } else if (session.isPresent() && !(name.equals("statement_timestamp") && context.definesView())) {
             requirePlain(call);
-            return new SystemCalls(context)
-                    .session(schema, function, session.get(), expressions.bindAll(call.arguments()));
+            return new SystemCalls(context).session(schema, function, session.get(), arguments(call));
         } else if (schema.equals(TableFunctions.STANDARD_SCHEMA)) {
             requirePlain(call);
             return ofInformationSchema(call);
@@ -62,16 +70,20 @@ final class CallBinder {
             return new WindowBinder(context, scope, expressions)
                     .bind(call, call.options().over());
         } else if (AggregateBinder.isAggregate(name)) {
-            return aggregates().bind(call);
+            List<Expr> given = arguments(call);
+            if (holdsAggregate) {
+                throw AggregateBinder.nested();
+            }
+            return aggregates().bind(call, given);
         } else if (WindowBinder.isWindowFunction(name)) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
         } else if (!SetFunctions.outputs(name).isEmpty()) {
             requirePlain(call);
-            Expr array = new TableFunctions(context, scope).array(name, expressions.bindAll(call.arguments()));
+            Expr array = new TableFunctions(context, scope).array(name, arguments(call));
             return new TableFunctions(context, scope)
                     .value(SetFunctions.outputs(name).getFirst(), element(array));
         }
-        List<Expr> arguments = new RowValues(context, scope, expressions).arguments(call);
+        List<Expr> arguments = arguments(call);
         if (name.equals("row_to_json") && !arguments.isEmpty() && RowValues.isRow(arguments.getFirst())) {
             if (arguments.size() > 1) {
                 throw SqlException.unsupported("row_to_json() with line feeds");
@@ -100,14 +112,28 @@ final class CallBinder {
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));
         }
-        if (mayBeMade && made.fitsBest(function, arguments)) {
+        if (!call.options().equals(CallOptions.NONE)
+                && choice.mayCompete(function)
+                && choice.fitsBest(function, arguments)) {
             requirePlain(call);
-            return made.value(function, arguments);
         }
+
         Expr result =
                 name.equals("grouping") ? aggregates().grouping(arguments) : context.resolver.function(name, arguments);
         requirePlain(call);
-        return result;
+        return name.equals("pg_typeof") && context.mayGroup(scope)
+                ? WrittenCalls.mentioning(arguments, result)
+                : result;
+    }
+
+    /** They are bound once, whichever kind of function turns out to take them. */
+    private List<Expr> arguments(Call call) {
+        if (bound == null) {
+            int before = scope.level().aggregateCalls;
+            bound = new RowValues(context, scope, expressions).arguments(call);
+            holdsAggregate = scope.level().aggregateCalls > before;
+        }
+        return bound;
     }
 
     private Expr isReadable(Expr text, Expr typeName) {

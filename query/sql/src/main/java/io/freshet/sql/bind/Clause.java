@@ -17,7 +17,9 @@ enum Clause {
     VALUES("VALUES"),
     UPDATE("UPDATE"),
     RETURNING("RETURNING"),
-    DEFAULT("DEFAULT expressions");
+    DEFAULT("DEFAULT expressions"),
+    /** Around a function's body. Its names count only where no column or table has them. */
+    PARAMETERS("parameters");
 
     private final String description;
 

@@ -10,6 +10,7 @@ import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Operators and tests over rows of values. A single value is a row of one. */
@@ -46,7 +47,10 @@ final class Comparisons {
     }
 
     Expr between(List<Expr> operand, List<Expr> low, List<Expr> high) {
-        return new Expr.And(List.of(compare(operand, ">=", low), compare(operand, "<=", high)));
+        // Each comparison may settle a parameter's type for the next.
+        UnaryOperator<List<Expr>> latest = row -> Lists.map(row, resolver::latest);
+        Expr above = compare(latest.apply(operand), ">=", latest.apply(low));
+        return new Expr.And(List.of(above, compare(latest.apply(operand), "<=", latest.apply(high))));
     }
 
     Expr in(List<Expr> operand, List<List<Expr>> items) {

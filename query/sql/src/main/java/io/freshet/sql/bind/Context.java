@@ -33,6 +33,9 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import io.freshet.sql.rel.Sort;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -67,8 +70,12 @@ final class Context {
 
     final WholeRows rows = new WholeRows();
     final Effects effects = new Effects();
+    final SettingUses settings = new SettingUses();
     final OwnRows ownRows = new OwnRows(this);
     final DeadBranches deadBranches = new DeadBranches(this);
+
+    /** The sort keys that only keep the results of one outer row together. */
+    final Set<Sort> separators = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** The tables that have been looked up by name, by their ids. */
     final Map<Long, TableDef> namedTables = new LinkedHashMap<>();
@@ -110,6 +117,9 @@ final class Context {
 
     /** The ids that are scanned for the text itself, and for plain views in it. */
     final Set<Long> scanned = new HashSet<>();
+
+    /** Those that it reads, at any depth. */
+    final Set<Long> plainViews = new HashSet<>();
 
     final Set<Long> lent = new HashSet<>();
 
@@ -194,6 +204,26 @@ final class Context {
     /** Whether the text is bound only to be written out, or to be compared with one that has been. */
     boolean restates() {
         return !transcript.equals(Transcript.NONE);
+    }
+
+    /** Binds a function's text in the midst of this one. */
+    <T> T within(BoundText inner, @Nullable References meanings, Supplier<T> binder) {
+        BoundText outerText = text;
+        References outerReferences = references;
+        text = inner;
+        references = meanings;
+        try {
+            return binder.get();
+        } finally {
+            text = outerText;
+            references = outerReferences;
+        }
+    }
+
+    /** Whether what is bound in this scope may yet be grouped, or be part of an aggregate. See {@link WrittenCalls}. */
+    boolean mayGroup(Scope scope) {
+        Clause clause = scope.level().clause();
+        return bindsAs(6) && (clause.seesGroups() || clause == Clause.GROUP_BY);
     }
 
     Catalog catalog() {

@@ -131,6 +131,9 @@ final class Databases {
                     "type \"" + name.name() + "\" is ambiguous: write its source or its schema before it");
         }
         if (found.isEmpty()) {
+            if (isRelation(name)) {
+                throw SqlException.unsupported("the rows of " + name.name() + " as a type");
+            }
             return name.resolve();
         }
         if (found.getFirst().detail() instanceof TypeDetail.Enumeration labels
@@ -138,6 +141,14 @@ final class Databases {
             named.add(labels);
         }
         return name.array() ? found.getFirst().array() : found.getFirst();
+    }
+
+    private boolean isRelation(TypeName name) {
+        return catalog.schemas().stream()
+                .filter(schema ->
+                        List.of(name.lastName(), schema + "." + name.lastName()).contains(name.name()))
+                .anyMatch(schema -> catalog.relationNamed(new QualifiedName(schema, name.lastName()))
+                        .isPresent());
     }
 
     /** What to call a followed database's type, if the name that it was written by no longer means it alone. */

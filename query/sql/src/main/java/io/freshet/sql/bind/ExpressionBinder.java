@@ -58,6 +58,7 @@ final class ExpressionBinder {
             case Expression.Numeral(String digits) -> Resolver.number(digits);
             case Expression.Text text -> {
                 Expr value = Exprs.unknown(text.value());
+                context.text.noteString(text, value);
                 context.transcript.string(text, value);
                 yield value;
             }

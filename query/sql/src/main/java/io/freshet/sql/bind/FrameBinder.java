@@ -40,6 +40,7 @@ final class FrameBinder {
 
     Framed bind(WindowSpec over, Windows windows) {
         WindowSpec spec = over.extending(windows.named());
+        windows.noteUse(spec);
         List<Expr> partition = Lists.map(expressions.bindAll(spec.partition()), context::comparable);
         List<Sort> order = Lists.map(spec.order(), expressions::sort);
         WindowSpec.Frame frame = spec.frame();

@@ -5,22 +5,17 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.function.Builtins;
-import io.freshet.expr.function.Signature;
-import io.freshet.expr.function.TypePattern;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.InlinedDef;
-import io.freshet.plan.QualifiedName;
+import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
+import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Query;
@@ -29,31 +24,18 @@ import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Subquery;
+import io.freshet.sql.rel.WrittenCalls;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Puts the body of a function that CREATE FUNCTION has made in the place of its call. */
 final class FunctionCalls {
     /** Each call nests its arguments within its body, and whatever walks an expression recurses. */
     private static final int MOST_DEPTH = 300;
-
-    /** What an argument adds to a function's fit. Each outweighs all the lesser ones together. */
-    private static final long EXACT = 1_000_000;
-
-    private static final long PREFERRED = 1_000;
-    private static final Set<TypeKind> PREFERRED_KINDS =
-            EnumSet.of(TypeKind.TEXT, TypeKind.FLOAT8, TypeKind.TIMESTAMPTZ, TypeKind.OID);
 
     private final Context context;
     private final Scope scope;
@@ -63,71 +45,27 @@ final class FunctionCalls {
         this.scope = scope;
     }
 
-    /** Whether the name is one that has meant such a function since its query was stored, whatever has been built in since. */
-    boolean isKnown(Name name) {
-        return context.text
-                .meaningOf(name)
-                .filter(mention -> mention.use() == Wording.Use.CALL
-                        && mention.meant().name().equals(name.name()))
-                .isPresent();
-    }
-
-    /** The functions that a name may mean. Of two with the same parameters, that is the one earlier in the search path. */
-    List<InlinedDef.Function> candidates(Name name) {
-        Catalog catalog = context.catalog();
-        if (context.text.stored != null || catalog.inlined().isEmpty()) {
-            return context
-                    .text
-                    .meaningOf(name)
-                    .filter(_ -> isKnown(name))
-                    .map(Wording.Mention::inlined)
-                    .flatMap(catalog::inlined)
-                    .map(InlinedDef.Function.class::cast)
-                    .stream()
-                    .toList();
-        }
-        Map<List<SqlType>, InlinedDef.Function> found = new LinkedHashMap<>();
-        if (catalog.inlined().stream().anyMatch(each -> each.name().name().equals(name.name()))) {
-            for (String schema : new Names(context).schemasFor(name)) {
-                catalog.functions(new QualifiedName(schema, name.name()))
-                        .forEach(function -> found.putIfAbsent(function.signature(), function));
-            }
-        }
-        return List.copyOf(found.values());
-    }
-
-    /** Whether one suits the arguments better than any that is built in. Of two with the same parameters, that comes first. */
-    boolean fitsBest(Name name, List<Expr> given) {
-        InlinedDef.Function best = candidates(name).stream()
-                .max(Comparator.comparingLong(function -> fit(function, given)))
-                .orElseThrow();
-        long own = fit(best, given);
-        boolean isTied = false;
-        for (Signature builtIn : Builtins.signatures(name.name())) {
-            List<TypePattern> parameters = !builtIn.takes(given.size())
-                    ? null
-                    : IntStream.range(0, given.size())
-                            .mapToObj(builtIn::parameter)
-                            .toList();
-            long other = parameters == null ? -1 : fit(parameters, given);
-            if (other > own || patternsOf(best).equals(parameters)) {
-                return false;
-            }
-            isTied |= other == own;
-        }
-        if (own >= 0 && isTied) {
-            throw new SqlException(
-                    SqlState.AMBIGUOUS_FUNCTION, "function " + name + " is not unique for these arguments");
-        }
-        return own >= 0;
-    }
-
     Expr value(Name name, List<Expr> given) {
-        InlinedDef.Function function = choose(name, given);
+        InlinedDef.Function function = new FunctionChoice(context).choose(name, given);
         if (function.returnsSet()) {
             throw SqlException.unsupported(name + "(), which gives rows, outside FROM");
         }
         List<Expr> arguments = arguments(function, given);
+        Expr value = value(function, arguments);
+        return context.mayGroup(scope) && !ColumnIds.usedBy(arguments).isEmpty()
+                ? context.repeated(new WrittenCalls.Call(function.id(), arguments, value).toExpr(), 1)
+                : value;
+    }
+
+    /** A call that has been bound, over what its arguments are once the rows are grouped. */
+    Expr again(long function, List<Expr> arguments) {
+        return value((InlinedDef.Function) context.catalog().inlined(function).orElseThrow(), arguments);
+    }
+
+    private Expr value(InlinedDef.Function function, List<Expr> written) {
+        String name = function.name().name();
+        List<Expr> arguments = Lists.map(written, WrittenCalls::inlined);
+
         Expr value = scope.level().subquery(List.of(function.id(), arguments), () -> {
             Selection body = body(function, arguments);
             if (body.rel().equals(Rel.UNIT)) {
@@ -152,12 +90,16 @@ final class FunctionCalls {
                         Exprs.nullOf(value.type()),
                         value.type());
         requireShallow(context.repeated(result, 1), 0);
-        return result;
+        return asResult(result, arguments);
+    }
+
+    private Expr asResult(Expr value, List<Expr> arguments) {
+        return context.bindsAs(6) ? context.resolver.asResult(value, arguments) : value;
     }
 
     /** The rows of a call in FROM, or nothing if the function gives one value. */
     Optional<Input> rows(From.TableFunction call, List<Expr> given) {
-        InlinedDef.Function function = choose(call.name(), given);
+        InlinedDef.Function function = new FunctionChoice(context).choose(call.name(), given);
         if (!function.returnsSet()) {
             return Optional.empty();
         }
@@ -171,11 +113,19 @@ final class FunctionCalls {
         String usual = call.alias() == null ? call.name().name() : call.alias().name();
         List<String> names =
                 Lists.map(function.columns(), column -> column.name().isEmpty() ? usual : column.name());
-        return Optional.of(Selection.ordered(
+        // One column is a value of the call's, and several are the fields of a row.
+        boolean isScalar = names.size() == 1;
+        Input rows = Selection.ordered(
                         context.subqueries.filter(body.rel(), isCalled(function, arguments)),
-                        Field.zip(names, body.values()),
+                        Field.zip(
+                                names,
+                                Lists.map(body.values(), value -> asResult(value, isScalar ? arguments : List.of()))),
                         body.order())
-                .toInput(context, call.name().name()));
+                .toInput(context, call.name().name());
+        if (isScalar && context.bindsAs(6)) {
+            context.rows.noteScalar(rows.names().fields().getFirst().value());
+        }
+        return Optional.of(rows);
     }
 
     private static Expr isCalled(InlinedDef.Function function, List<Expr> arguments) {
@@ -189,101 +139,41 @@ final class FunctionCalls {
         value.children().forEach(child -> requireShallow(child, depth + 1));
     }
 
-    /** As in PostgreSQL: the most arguments of exactly their types, and then the most that become a preferred type. */
-    private InlinedDef.Function choose(Name name, List<Expr> given) {
-        if (!context.hasSession() && !context.definesView()) {
-            context.requireSession(name + "()");
-        }
-        TreeMap<Long, List<InlinedDef.Function>> byFit = candidates(name).stream()
-                .collect(Collectors.groupingBy(function -> fit(function, given), TreeMap::new, Collectors.toList()));
-        String call = name + "("
-                + String.join(
-                        ", ",
-                        Lists.map(
-                                given,
-                                argument -> argument.type().withoutModifier().toString())) + ")";
-        if (byFit.isEmpty() || byFit.lastKey() < 0) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + call + " does not exist");
-        }
-        List<InlinedDef.Function> best = byFit.lastEntry().getValue();
-        if (best.size() > 1
-                || leavesACategoryOpen(
-                        byFit.tailMap(byFit.lastKey() / PREFERRED * PREFERRED).values().stream()
-                                .flatMap(List::stream)
-                                .toList(),
-                        given)) {
-            throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, "function " + call + " is not unique");
-        }
-        context.text.mention(
-                name,
-                Wording.Use.CALL,
-                context.text
-                        .meaningOf(name)
-                        .map(Wording.Mention::meant)
-                        .orElse(best.getFirst().name()),
-                best.getFirst().id());
-        context.transcript.chose(name, best.getFirst(), given);
-        return best.getFirst();
-    }
-
-    /** Negative if it can't take these arguments. */
-    private static long fit(InlinedDef.Function function, List<Expr> given) {
-        List<ColumnDef> parameters = function.parameters();
-        if (given.size() > parameters.size()
-                || (given.size() < parameters.size()
-                        && parameters.get(given.size()).defaultValue() == null)) {
-            return -1;
-        }
-        return fit(patternsOf(function), given);
-    }
-
-    private static long fit(List<TypePattern> parameters, List<Expr> given) {
-        long fit = 0;
-        for (int i = 0; i < given.size(); i++) {
-            SqlType from = given.get(i).type();
-            boolean isUnknown = from.kind() == TypeKind.UNKNOWN;
-            if (!(parameters.get(i) instanceof TypePattern.Exact(SqlType to))) {
-                if (!isUnknown && !parameters.get(i).accepts(from)) {
-                    return -1;
-                }
-            } else if (!Resolver.canCast(from, to, CastContext.IMPLICIT)) {
-                return -1;
-            } else if (isUnknown) {
-                fit += (to.kind().category() == 'S' ? 2 : 0) + (PREFERRED_KINDS.contains(to.kind()) ? 1 : 0);
-            } else {
-                fit += from.isSameType(to) ? EXACT : PREFERRED_KINDS.contains(to.kind()) ? PREFERRED : 0;
-            }
-        }
-        return fit;
-    }
-
-    private static List<TypePattern> patternsOf(InlinedDef.Function function) {
-        return Lists.map(function.signature(), TypePattern.Exact::new);
-    }
-
-    /** A bare literal is taken for a string if it can be. Otherwise all the functions must agree on what kind of thing it is. */
-    private static boolean leavesACategoryOpen(List<InlinedDef.Function> functions, List<Expr> given) {
-        return IntStream.range(0, given.size())
-                .filter(i -> given.get(i).type().kind() == TypeKind.UNKNOWN)
-                .mapToObj(i -> Set.copyOf(Lists.<InlinedDef.Function, Character>map(
-                        functions,
-                        function -> function.signature().get(i).kind().category())))
-                .anyMatch(categories -> categories.size() > 1 && !categories.contains('S'));
-    }
-
     private List<Expr> arguments(InlinedDef.Function function, List<Expr> given) {
         List<Expr> arguments = new ArrayList<>();
         for (ColumnDef parameter : function.parameters()) {
             arguments.add(
                     arguments.size() < given.size()
                             ? context.resolver.cast(given.get(arguments.size()), parameter.type(), CastContext.IMPLICIT)
-                            : parameter.defaultOrNull(context.environment.zone()));
+                            : defaultOf(function, arguments.size()));
         }
         if (!function.quoted() && arguments.stream().anyMatch(this::hasOwnCollation)) {
             throw SqlException.unsupported("an argument of " + function.writtenName()
                     + "() with a collation of its own, unless the function's body is quoted,");
         }
         return arguments;
+    }
+
+    /** It is bound in each statement, whose database may give its text another collation. */
+    private Expr defaultOf(InlinedDef.Function function, int place) {
+        ColumnDef parameter = function.parameters().get(place);
+        Expression written =
+                context.inlining.headerOf(function).parameters().get(place).defaultValue();
+        if (written == null || !context.bindsAs(6)) {
+            return parameter.defaultOrNull(context.environment.zone());
+        }
+        InlinedQuery query = function.query();
+        return context.within(
+                new BoundText(Wording.NONE),
+                null,
+                () -> context.resolver.asWritten(
+                        query.timeZone(),
+                        query.writtenAt(),
+                        List.of(),
+                        () -> context.resolver.assign(
+                                new ExpressionBinder(context, Scope.root(Clause.DEFAULT)).bind(written),
+                                parameter.type(),
+                                parameter.name())));
     }
 
     /** PostgreSQL runs an unquoted body in the default collation, and gives its result the argument's. */
@@ -299,8 +189,7 @@ final class FunctionCalls {
         if (context.inlining.headerOf(function).isVolatile()) {
             context.effects.addVolatile(function);
         }
-        BoundText outerText = context.text;
-        References outerReferences = context.references;
+
         function.query().references().forEach(References::checkKnown);
         UnaryOperator<ViewDef> replanned = References.replannedIn(context);
         List<Reference> meanings = new KnownEnums(context.catalog()).withPresentIds(function.query(), replanned);
@@ -308,30 +197,28 @@ final class FunctionCalls {
         List<Need> outerNeeds = List.copyOf(context.needs);
         context.scanned.clear();
         context.needs.clear();
-        context.text = new BoundText(function.query().wording());
-        context.references = new References(context, meanings, replanned, References.Purpose.INLINING);
+        InlinedQuery stored = function.query();
+        Supplier<Selection> binder = () -> context.inlining.within(
+                function,
+                context.catalog(),
+                query -> bindBody(
+                        context,
+                        query,
+                        function.writtenName(),
+                        function.parameters(),
+                        context.bindsAs(6) ? context.resolver.asParameters(arguments) : arguments,
+                        function.columns()));
+        // PostgreSQL parses a quoted body at each call.
+        Supplier<Selection> withLiterals = () -> function.quoted()
+                ? context.resolver.asWritten(context.environment.zone(), 0, KnownEnums.in(meanings), binder)
+                : context.resolver.asWritten(stored.timeZone(), stored.writtenAt(), KnownEnums.in(meanings), binder);
         try {
-            Supplier<Selection> binder = () -> context.inlining.within(
-                    function,
-                    context.catalog(),
-                    query -> bindBody(
-                            context,
-                            query,
-                            function.writtenName(),
-                            function.parameters(),
-                            arguments,
-                            function.columns()));
-            if (function.quoted() && !context.bindsAs(6)) {
-                return binder.get();
-            }
-            // PostgreSQL parses a quoted body at each call.
-            return function.quoted()
-                    ? context.resolver.asWritten(context.environment.zone(), 0, KnownEnums.in(meanings), binder)
-                    : context.resolver.asWritten(
-                            function.query().timeZone(), function.query().writtenAt(), KnownEnums.in(meanings), binder);
+            return context.within(
+                    new BoundText(stored.wording(), function.quoted() ? null : context.inlining.spansOf(stored.sql())),
+                    new References(context, meanings, replanned, References.Purpose.INLINING),
+                    function.quoted() && !context.bindsAs(6) ? binder : withLiterals);
         } finally {
-            context.text = outerText;
-            context.references = outerReferences;
+
             // Under whatever view it is called, it reads with the rights of the statement's own role.
             context.scanned.forEach(id -> context.callersNeeds.add(new Need(Privilege.SELECT, id)));
             context.callersNeeds.addAll(context.needs);
@@ -356,8 +243,11 @@ final class FunctionCalls {
         try {
             Namespace names = Namespace.of(new Namespace.Range(
                     null, name, Field.zip(Lists.map(parameters, ColumnDef::name), arguments), List.of()));
-            Selection rows =
-                    new QueryBinder(context).bind(body, Scope.root(Clause.FROM).seeing(names));
+            Selection rows = new QueryBinder(context)
+                    .bind(
+                            body,
+                            Scope.root(context.bindsAs(6) ? Clause.PARAMETERS : Clause.FROM)
+                                    .seeing(names));
             List<Expr> values = new ArrayList<>();
             for (Expr value : rows.values()) {
                 if (rows.fields().size() != results.size()

@@ -17,6 +17,7 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import io.freshet.sql.rel.Subquery;
+import io.freshet.sql.rel.WrittenCalls;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -40,6 +41,7 @@ import java.util.stream.Stream;
 final class Grouping {
     private final Context context;
     private final Level level;
+    private final Scope scope;
     private final Namespace names;
     private final UnaryOperator<Expr> asKey;
     private final List<Set<Expr>> sets = new ArrayList<>();
@@ -51,9 +53,13 @@ final class Grouping {
     private final SimplifiedKeys simplified = new SimplifiedKeys(this::isInEverySet);
     private final Map<Column, Expr> rewrittenSubqueries = new HashMap<>();
 
+    /** How often a function's body has been bound again, over the keys that its arguments are. */
+    private int rebound;
+
     Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct, OutputList outputs) {
         this.asKey = outputs::asKey;
         this.context = context;
+        this.scope = scope;
         this.level = scope.level();
         this.names = scope.names();
         for (List<Expr> set : written) {
@@ -173,7 +179,10 @@ final class Grouping {
     /** With each part that is written as a key replaced. It still has its marks. */
     private Expr asWritten(Expr expression) {
         // Guarding a subquery copies the expression around it, which then can't be marked.
-        return withKeys(level.unwritten.marked(expression), isStored() || context.subqueries.occurIn(expression));
+        int before = rebound;
+        Expr rewritten =
+                withKeys(level.unwritten.marked(expression), isStored() || context.subqueries.occurIn(expression));
+        return rebound == before ? rewritten : new Guards(context.subqueries, true).restored(rewritten);
     }
 
     /** Earlier releases took a key however it was written, and their views must still be planned. */
@@ -189,11 +198,24 @@ final class Grouping {
                 && (plain instanceof Column || spellings.contains(marked) || (lenient && !readsOnlyKeys(plain)))) {
             return key;
         }
+        if (key == null && context.subqueries.occurIn(plain) && context.bindsAs(6)) {
+            // Under CASE or the like, a key's subqueries have other guards than in the key itself.
+            Expr unguarded = context.subqueries.unguarded(plain);
+            for (Expr each : keys.keySet()) {
+                if (context.subqueries.unguarded(each).equals(unguarded)) {
+                    return columnOf(each);
+                }
+            }
+        }
         if (!asKey.apply(plain).equals(plain) && !Exprs.columns(plain).isEmpty()) {
             return constantKey(Simplified.of(plain));
         }
         if (marked instanceof Column column) {
             return column(column);
+        }
+        WrittenCalls.Call call = WrittenCalls.of(marked);
+        if (call != null) {
+            return withKeys(call, lenient);
         }
         if (sets.size() > 1 && context.rows.isWhole(plain) && isDetermined(plain)) {
             // The row keeps even those of its columns that a set leaves out.
@@ -202,6 +224,39 @@ final class Grouping {
         UnaryOperator<Expr> inside = part -> part.mapChildren(
                 child -> Unwritten.bare(child) instanceof Expr.Literal ? child : withKeys(child, lenient));
         return Unwritten.isMarked(marked) ? marked.mapChildren(inside) : inside.apply(marked);
+    }
+
+    /** Only a call's arguments can be keys, and no part of the function's body. */
+    private Expr withKeys(WrittenCalls.Call call, boolean lenient) {
+        List<Expr> written = Lists.map(call.arguments(), Unwritten::plain);
+        for (Map.Entry<Expr, Column> key : keys.entrySet()) {
+            WrittenCalls.Call other = WrittenCalls.of(key.getKey());
+            if (other != null
+                    && call.function() != WrittenCalls.NO_FUNCTION
+                    && other.function() == call.function()
+                    && other.arguments().equals(written)) {
+                return key.getValue();
+            }
+        }
+        List<Expr> arguments;
+        try {
+            arguments = Lists.map(
+                    call.arguments(),
+                    argument -> Unwritten.bare(argument) instanceof Expr.Literal constant
+                            ? constant
+                            : Unwritten.plain(withKeys(argument, lenient)));
+        } catch (SqlException ungrouped) {
+            // Release 0.4.0 looked only at the body, and its definitions must still be bound.
+            if (context.references == null) {
+                throw ungrouped;
+            }
+            return withKeys(call.value(), lenient);
+        }
+        if (arguments.equals(written) || call.function() == WrittenCalls.NO_FUNCTION) {
+            return Exprs.replaceColumns(call.value(), part -> keys.containsKey(part) ? columnOf(part) : column(part));
+        }
+        rebound++;
+        return new FunctionCalls(context, scope).again(call.function(), arguments);
     }
 
     /**
@@ -231,6 +286,11 @@ final class Grouping {
     private Expr column(Column column) {
         Subquery subquery = context.subqueries.find(column);
         if (subquery == null) {
+            Column alike = keys.containsKey(column) || !level.isInput(column) ? null : simplified.keyFor(column);
+            if (alike != null && isDetermined(column) && context.bindsAs(6)) {
+                // PostgreSQL groups by the column itself then, and so leaves it out of that key's subtotals.
+                return alike;
+            }
             requireGrouped(column);
             return column;
         }

@@ -2,7 +2,9 @@ package io.freshet.sql.bind;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Subqueries;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,27 @@ record Guards(Subqueries subqueries, boolean applies) {
 
     List<Expr> coalesce(List<Expr> operands) {
         return guard(operands, Conditions::isNotNull, Stream::empty);
+    }
+
+    /** An expression into which subqueries have been put after it was bound, with the guards that they would have had. */
+    Expr restored(Expr expression) {
+        return Exprs.transform(expression, node -> switch (node) {
+            case Expr.And(List<Expr> operands) -> new Expr.And(junction(operands, Exprs::isFalse));
+            case Expr.Or(List<Expr> operands) -> new Expr.Or(junction(operands, Exprs::isTrue));
+            case Expr.Coalesce(List<Expr> operands, SqlType type) -> new Expr.Coalesce(coalesce(operands), type);
+            case Expr.Case choice -> {
+                List<Expr.When> branches = new ArrayList<>();
+                List<Expr> missed = new ArrayList<>();
+                for (Expr.When branch : choice.branches()) {
+                    Expr condition = filtered(branch.condition(), Exprs.and(missed));
+                    branches.add(new Expr.When(
+                            condition, filtered(branch.result(), Exprs.and(Lists.append(missed, condition)))));
+                    missed.add(Exprs.not(Exprs.isTrue(condition)));
+                }
+                yield new Expr.Case(branches, filtered(choice.otherwise(), Exprs.and(missed)), choice.type());
+            }
+            default -> node;
+        });
     }
 
     /** A value that an aggregate takes only from the rows that pass its FILTER. */

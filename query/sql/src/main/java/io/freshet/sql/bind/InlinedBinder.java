@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -15,6 +16,8 @@ import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Replacements;
+import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
@@ -49,6 +52,7 @@ final class InlinedBinder {
             throw Names.wrongKind(replaced, ObjectKind.VIEW);
         }
         long id = idOf(replaced);
+        context.text = new BoundText(null, context.inlining.spansOf(create.text()));
         Input rows = context.inlining.within(
                 id,
                 name,
@@ -115,11 +119,19 @@ final class InlinedBinder {
             throw new SqlException(
                     SqlState.INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function");
         }
+        for (int i = 0; replaced != null && i < parameters.size(); i++) {
+            String was = replaced.parameters().get(i).name();
+            if (!was.isEmpty() && !was.equals(parameters.get(i).name())) {
+                throw new SqlException(
+                        SqlState.INVALID_FUNCTION_DEFINITION, "cannot change name of input parameter \"" + was + "\"");
+            }
+        }
         if (replaced != null && defaultsIn(parameters) < defaultsIn(replaced.parameters())) {
             throw new SqlException(
                     SqlState.INVALID_FUNCTION_DEFINITION, "cannot remove parameter defaults from existing function");
         }
         List<Expr> arguments = placeholdersFor(parameters);
+        context.text = new BoundText(null, create.quoted() ? null : context.inlining.spansOf(create.text()));
         Selection body = context.inlining.within(
                 id,
                 name,
@@ -230,14 +242,29 @@ final class InlinedBinder {
         InlinedDef present = catalog.inlined(next.id()).orElseThrow();
         InlinedQuery old = present.query();
         if (next.with(next.name(), old).equals(present) && present.isWrittenAs(next)) {
-            return List.of();
+            return following(next, catalog);
         }
         CatalogChange change = new CatalogChange.DefineInlined(next);
         Catalog changed = catalog.apply(change);
-        return Lists.concat(
-                List.of(change),
-                Lists.map(
-                        Replanner.usersOf(old.edition(), changed, context.environment.newIds()),
-                        definitions::replanning));
+        return Lists.concat(List.of(change), following(next, changed));
+    }
+
+    /** The requests that bring its users up to date, and that the statement waits for. */
+    private List<CatalogChange> following(InlinedDef used, Catalog changed) {
+        List<ViewDef> users = Replanner.usersOf(used.id(), changed, context.environment.newIds());
+        Set<Long> editions = OutdatedViews.editionsIn(changed);
+        for (ViewDef coming : changed.replacements().requested()) {
+            if (OutdatedViews.holdsReplacedQueries(coming, editions)
+                    && OutdatedViews.inlines(coming, used.id(), changed)
+                    && users.stream().noneMatch(user -> user.relation() == coming.relation())) {
+                throw new SqlError(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access because a new definition of materialized view "
+                                        + coming.name() + " uses " + used.name(),
+                                Replacements.AFTER_THE_SWITCH)
+                        .toException();
+            }
+        }
+        return Lists.map(users, definitions::replanning);
     }
 }

@@ -9,6 +9,7 @@ import io.freshet.plan.QualifiedName;
 import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.syntax.Parser;
+import io.freshet.sql.syntax.Spans;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ final class Inlining {
     /** False while a stored view is planned again, which no REVOKE may stop. Its readers are checked instead. */
     final boolean checksOwners;
 
-    final Map<Long, PlainViews.Inlined> views = new HashMap<>();
+    final Map<PlainViews.Use, PlainViews.Inlined> views = new HashMap<>();
     final Set<Long> editions = new LinkedHashSet<>();
     final Set<Premise> versions = new LinkedHashSet<>();
 
@@ -77,5 +78,9 @@ final class Inlining {
     FunctionHeader headerOf(InlinedDef.Function function) {
         return headers.computeIfAbsent(
                 function.header(), text -> Parser.parseHeader(text).header());
+    }
+
+    Spans spansOf(String sql) {
+        return parsed.computeIfAbsent(sql, Parser::parseStored).spans();
     }
 }

@@ -121,7 +121,7 @@ final class Names {
 
     private Optional<InlinedDef.Function> function(Target target) {
         List<TypeName> written = target.parameters();
-        List<InlinedDef.Function> found = new FunctionCalls(context, Scope.root(Clause.FROM))
+        List<InlinedDef.Function> found = new FunctionChoice(context)
                 .candidates(target.name()).stream()
                         .filter(function -> written == null
                                 || function.signature()

@@ -54,6 +54,18 @@ public final class OutdatedViews {
         return !editions.containsAll(view.words().editions());
     }
 
+    /** Whether its text uses this plain view or function, or one that does, at any depth. */
+    static boolean inlines(ViewDef view, long inlined, Catalog catalog) {
+        Set<Long> seen = new HashSet<>();
+        Deque<Long> reached = view.words().inlined().collect(Collectors.toCollection(ArrayDeque::new));
+        while (!reached.isEmpty()) {
+            catalog.inlined(reached.pop())
+                    .filter(each -> seen.add(each.id()))
+                    .ifPresent(each -> each.query().wording().inlined().forEach(reached::push));
+        }
+        return seen.contains(inlined);
+    }
+
     /** Earlier releases could switch a view's input without it, while it was being replaced itself. */
     static boolean readsRetired(ViewDef view, Catalog catalog) {
         return view.plan().find(Plan.ViewScan.class).stream()

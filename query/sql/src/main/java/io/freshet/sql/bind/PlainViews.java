@@ -20,6 +20,7 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -32,6 +33,8 @@ final class PlainViews {
      *
      * @param plan gives the columns, and then what the order needs besides. Its parameters are the results of the calls.
      * @param needs what the statement's own role must be allowed
+     * @param below the plain views that it reads, at any depth
+     * @param seesAllRows whether its owner owns those too, so that none of them hides a row from it
      */
     record Inlined(
             Plan plan,
@@ -40,7 +43,12 @@ final class PlainViews {
             List<SessionCall> calls,
             List<Need> needs,
             Databases databases,
-            Effects effects) {}
+            Effects effects,
+            Set<Long> below,
+            boolean seesAllRows) {}
+
+    /** @param beside the sources whose conventions it takes from its reader */
+    record Use(long view, List<String> beside) {}
 
     private final Context context;
 
@@ -48,18 +56,36 @@ final class PlainViews {
         this.context = context;
     }
 
-    Input scan(InlinedDef.PlainView view) {
-        Inlined inlined = context.inlining.views.get(view.id());
+    private Inlined inlined(InlinedDef.PlainView view, List<String> beside) {
+        Use use = new Use(view.id(), beside);
+        Inlined inlined = context.inlining.views.get(use);
         if (inlined == null) {
-            inlined = context.inlining.within(view, context.catalog(), query -> bind(view, query));
-            context.inlining.views.put(view.id(), inlined);
+            inlined = context.inlining.within(view, context.catalog(), query -> bind(view, query, beside));
+            context.inlining.views.put(use, inlined);
         }
+        return inlined;
+    }
+
+    /** One that reads no source follows the conventions of the databases that its reader reads. */
+    Input scan(InlinedDef.PlainView view) {
+        Inlined alone = inlined(view, List.of());
+        Inlined inlined = alone.databases.count() == 0
+                        && context.databases.count() > 0
+                        && context.bindsAs(6)
+                        && !context.databases.lendNothing()
+                ? inlined(view, context.databases.sources())
+                : alone;
+
         List<Expr> results = new ArrayList<>();
         UnaryOperator<Expr> withResults = value ->
                 Exprs.transform(value, part -> part instanceof Expr.Param param ? results.get(param.index()) : part);
         for (SessionCall call : inlined.calls) {
             results.add(context.sessionCall(new SessionCall(
-                    call.schema(), call.name(), Lists.map(call.arguments(), withResults), call.type())));
+                    call.schema(),
+                    call.name(),
+                    Lists.map(call.arguments(), withResults),
+                    call.type(),
+                    call.seesAllRows() || inlined.seesAllRows)));
         }
         Plan plan = results.isEmpty() ? inlined.plan : inlined.plan.mapExpressions(withResults);
         context.needs.add(new Need(Privilege.SELECT, view.id()));
@@ -67,6 +93,8 @@ final class PlainViews {
         context.lent.addAll(plan.scannedIds());
         context.databases.include(inlined.databases);
         context.effects.include(inlined.effects);
+        context.plainViews.add(view.id());
+        context.plainViews.addAll(inlined.below);
         Rel rel = Rel.scan(
                 needsFence(view, plan) ? new Plan.TopK(plan, List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, false) : plan,
                 List.of(),
@@ -101,7 +129,7 @@ final class PlainViews {
                         .isEmpty();
     }
 
-    private Inlined bind(InlinedDef.PlainView view, Query query) {
+    private Inlined bind(InlinedDef.PlainView view, Query query, List<String> beside) {
         Catalog catalog = context.catalog();
         InlinedQuery stored = view.query();
         Inlining inlining = context.inlining;
@@ -112,6 +140,7 @@ final class PlainViews {
         stored.references().forEach(References::checkKnown);
         List<Reference> meanings = new KnownEnums(catalog).withPresentIds(stored, replanned);
         Databases databases = new Databases(catalog, KnownEnums.in(meanings));
+        databases.read(beside);
         return Context.bind(
                 context.environment.as(role).withLiteralsIn(stored.timeZone()),
                 List.of(),
@@ -121,7 +150,7 @@ final class PlainViews {
                 inner -> {
                     References references = new References(inner, meanings, replanned, References.Purpose.INLINING);
                     inner.references = references;
-                    inner.text = new BoundText(stored.wording());
+                    inner.text = new BoundText(stored.wording(), inlining.spansOf(stored.sql()));
                     if (!context.hasSession()) {
                         inner.storeIn("a view");
                     }
@@ -150,7 +179,11 @@ final class PlainViews {
                             inner.sessionCalls(),
                             needs,
                             databases,
-                            inner.effects);
+                            inner.effects,
+                            inner.plainViews,
+                            inner.plainViews.stream()
+                                    .allMatch(id -> catalog.rights()
+                                            .owns(catalog.rights().ownerOf(view.id()), id)));
                 });
     }
 }

@@ -12,7 +12,6 @@ import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
-import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
@@ -124,7 +123,7 @@ final class Relations {
     /** @param rows the relation's scan, with those of its children */
     private void note(Plan scan, Plan rows) {
         context.scanned.addAll(rows.scannedIds());
-        context.text.name(Reference.of(new Plan.Project(scan, List.of())).getFirst());
+        context.text.name(scan);
     }
 
     Input readFrom(List<String> sources, Plan definition, Input rows) {

@@ -167,11 +167,16 @@ public final class Replanner {
                         each.predecessor(), each.view().atVersion(version))));
     }
 
-    /** New definitions of the views whose plans hold a plain view's or function's query, which this catalog has replaced. */
-    static List<ViewDef> usersOf(long edition, Catalog catalog, LongSupplier newIds) {
+    /**
+     * New definitions of the views that use a plain view or function, and whose plans hold a query that this catalog has replaced. That
+     * need not be its last one, since an earlier replacement may have yet to take over.
+     */
+    static List<ViewDef> usersOf(long inlined, Catalog catalog, LongSupplier newIds) {
+        Set<Long> editions = OutdatedViews.editionsIn(catalog);
         Replanner replanner = new Replanner(
                 catalog,
-                view -> view.words().editions().contains(edition),
+                view -> OutdatedViews.holdsReplacedQueries(view, editions)
+                        && OutdatedViews.inlines(view, inlined, catalog),
                 "can't follow the new definition",
                 _ -> {},
                 newIds);

@@ -85,7 +85,8 @@ final class Respelling implements Transcript {
 
     @Override
     public void column(Expression.ColumnName column, Scope scope, Expr value) {
-        Namespace.Range range = column.qualifier().isEmpty() ? null : scope.range(column.qualifier());
+        Namespace.Range range =
+                column.qualifier().isEmpty() ? null : scope.rangeWith(column.qualifier(), column.name());
         later(column, span -> {
             if (StandIns.isOne(value, context)) {
                 rename(span, StandIns.text(value));
@@ -136,12 +137,16 @@ final class Respelling implements Transcript {
     }
 
     private void literal(Expr unknown, Expr read) {
-        Expression.Text written = strings.get(unknown);
-        if (written != null && Evaluator.fold(read) instanceof Expr.Literal(Datum value, SqlType type)) {
-            later(
-                    written,
-                    span -> edits.replace(
-                            span, Identifiers.literal(ValueType.of(type).format(value))));
+        if (Evaluator.fold(read) instanceof Expr.Literal(Datum value, SqlType type)) {
+            named(unknown, ValueType.of(type).format(value));
+        }
+    }
+
+    @Override
+    public void named(Expr literal, String name) {
+        Expression.Text written = strings.get(literal);
+        if (written != null) {
+            later(written, span -> edits.replace(span, Identifiers.literal(name)));
         }
     }
 

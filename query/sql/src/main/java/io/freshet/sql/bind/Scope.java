@@ -3,9 +3,11 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
+import io.freshet.sql.rel.Lists;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The names that are visible at a place in a statement: its own level's, then those of the queries around it. */
@@ -39,7 +41,7 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
     Expr column(List<String> qualifier, String name) {
         Field field = qualifier.isEmpty()
                 ? bareColumn(name)
-                : Namespace.find(range(qualifier).fields(), name);
+                : Namespace.find(rangeWith(qualifier, name).fields(), name);
         if (field != null) {
             return field.value();
         }
@@ -53,7 +55,25 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
 
     /** The FROM item that a bare name stands for, if no column has that name. */
     Namespace.@Nullable Range wholeRow(String name) {
-        return bareColumn(name) == null ? findRange(List.of(name)) : null;
+        Namespace.Range range = hasColumn(name) ? null : findRange(List.of(name));
+        return range != null && parameters().ranges().contains(range) && bareColumn(name) != null ? null : range;
+    }
+
+    private boolean hasColumn(String name) {
+        return level.clause() != Clause.PARAMETERS
+                && (Namespace.find(names.fields(), name) != null || (parent != null && parent.hasColumn(name)));
+    }
+
+    private Namespace parameters() {
+        return level.clause() == Clause.PARAMETERS ? names : parent == null ? Namespace.EMPTY : parent.parameters();
+    }
+
+    /** What a column's qualifier names. That is the function, if a table of its name lacks the column. */
+    Namespace.Range rangeWith(List<String> qualifier, String column) {
+        Namespace.Range range = range(qualifier);
+        return Namespace.find(range.fields(), column) == null
+                ? Objects.requireNonNullElse(parameters().range(qualifier), range)
+                : range;
     }
 
     private @Nullable Field bareColumn(String name) {
@@ -88,6 +108,15 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
             }
         }
         return level;
+    }
+
+    /** Those of these columns that a FROM of this query, or of one around it, gives. */
+    List<Expr> inputsAmong(BitSet columns) {
+        List<Expr> own = level.inputs().stream()
+                .filter(input -> columns.get(input.index()))
+                .<Expr>map(input -> input)
+                .toList();
+        return parent == null ? own : Lists.concat(own, parent.inputsAmong(columns));
     }
 
     /** Whether a visible WITH query is correlated with any of these columns. */

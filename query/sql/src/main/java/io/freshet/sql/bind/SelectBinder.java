@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
@@ -15,6 +16,8 @@ import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
+import io.freshet.sql.rel.WrittenCalls;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -60,10 +63,13 @@ final class SelectBinder {
         }
         level.windows.define(select.windows());
         ExpressionBinder expressions = new ExpressionBinder(context, scope);
+        int resultCalls = context.settings.count();
         OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
         // These multiply the rows even if no result takes their values, as pg_typeof does not.
         List<Expr> listedSets = level.sets.columns();
+        int whereCalls = context.settings.count();
         Expr where = expressions.condition(select.where(), Clause.WHERE);
+        int laterCalls = context.settings.count();
         rel = context.subqueries.filter(rel, where);
         Expr having = expressions.condition(select.having(), Clause.HAVING);
         Query.GroupBy groupBy = select.groupBy();
@@ -72,7 +78,10 @@ final class SelectBinder {
         }
         List<Sort> order = outputs.order(orderBy);
         List<Expr> distinctOn = Lists.map(select.distinctOn(), item -> outputs.resolve(item, "DISTINCT ON"));
+        List<Expr> unused = unusedWindowItems(expressions);
         Grouping grouping = grouping(outputs);
+        context.settings.check(
+                resultCalls, whereCalls, laterCalls, !select.from().isEmpty() || !listedSets.isEmpty());
         List<Field> fields = outputs.fields();
         if (select.distinct()) {
             fields = Lists.map(fields, field -> field.with(context.comparable(field.value())));
@@ -87,7 +96,13 @@ final class SelectBinder {
             }
             distinctOn = Lists.map(distinctOn, item -> grouping.compared(grouping.rewriteWhole(item)));
             having = grouping.rewriteHaving(having);
+            if (context.references == null) {
+                unused.forEach(grouping::rewrite);
+            }
         }
+        fields = Lists.map(fields, field -> field.with(WrittenCalls.inlined(field.value())));
+        order = Lists.map(order, sort -> sort.map(WrittenCalls::inlined));
+        distinctOn = Lists.map(distinctOn, WrittenCalls::inlined);
         Windows.Computation windows = level.windows.rewrite(
                 regroup,
                 grouping == null ? regroup : item -> grouping.compared(grouping.rewriteWhole(outputs.asKey(item))));
@@ -146,6 +161,23 @@ final class SelectBinder {
         expand(arrays, List.copyOf(sets.values()));
         rel = context.subqueries.attach(rel, results);
         return select.distinct() ? distinct(fields, order) : firstOfEach(rel, distinctOn, fields, order);
+    }
+
+    /** A window that nothing uses is not computed, but an aggregate in it still makes the query one of groups. */
+    private List<Expr> unusedWindowItems(ExpressionBinder expressions) {
+        List<Expr> items = new ArrayList<>();
+        for (Expression item : context.bindsAs(6) ? level.windows.unusedItems() : List.<Expression>of()) {
+            try {
+                items.add(level.within(Clause.WINDOW, () -> expressions.bind(item)));
+            } catch (SqlException e) {
+                // A stored query may name there what is gone, or what release 0.4.0 never looked at.
+                if (context.references == null) {
+                    throw e;
+                }
+                context.transcript.dead(item, SqlType.INT4);
+            }
+        }
+        return items;
     }
 
     private boolean sortsByAny(Collection<Column> columns, List<Expr> distinctOn, List<Sort> order) {

@@ -8,6 +8,7 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Builtins;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.WrittenCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -33,6 +34,7 @@ final class Simplified {
     private static Expr node(Expr node) {
         return switch (node) {
             case Expr.Call _ when Unwritten.bare(node) instanceof Expr.Literal constant -> constant;
+            case Expr.Call _ when WrittenCalls.of(node) != null -> WrittenCalls.body(node);
             case Expr.Not(Expr operand) -> negation(Unwritten.bare(operand));
             case Expr.And(List<Expr> operands) -> operands.contains(Exprs.FALSE) ? Exprs.FALSE : Exprs.and(operands);
             case Expr.Or(List<Expr> operands) -> operands.contains(Exprs.TRUE) ? Exprs.TRUE : Exprs.or(operands);

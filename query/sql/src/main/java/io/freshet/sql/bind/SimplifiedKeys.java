@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of grouping sets by their {@link Simplified} forms, which is how PostgreSQL's planner looks for them. Of keys with the
@@ -66,6 +67,12 @@ final class SimplifiedKeys {
         }
         SqlType from = operand.type().withoutModifier();
         return type.equals(from) || (STRINGS.contains(type) && STRINGS.contains(from)) ? operand : node;
+    }
+
+    /** The first key that simplifies to this, if any does. */
+    @Nullable
+    Column keyFor(Expr simple) {
+        return firsts.get(simple);
     }
 
     /** Whether no expression would be changed. */

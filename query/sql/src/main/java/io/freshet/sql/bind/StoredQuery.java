@@ -140,6 +140,7 @@ public final class StoredQuery {
         Parser.Stored stored = Parser.parseStored(sql);
         return bind(environment, references, context -> {
             asStored(context, view == null ? References.Purpose.INLINING : References.Purpose.REPLANNING);
+            context.text = new BoundText(wording, stored.spans());
             leniency.accept(context.deadBranches);
             Respelling respelling = new Respelling(context, sql, stored.spans(), function);
             Meaning meaning = meaningOf(stored.query(), context);

@@ -17,6 +17,7 @@ import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Subquery;
+import io.freshet.sql.rel.WrittenCalls;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +34,13 @@ final class SubqueryBinder {
 
     Expr exists(Query query) {
         Selection selection = new QueryBinder(context).bind(query, scope);
-        return exists(selection.settle(context).forExistence(context), Exprs.TRUE);
+        Expr exists = exists(selection.settle(context).forExistence(context), Exprs.TRUE);
+        if (!context.mayGroup(scope)) {
+            return exists;
+        }
+        BitSet outer = context.subqueries.needs(selection.values(), selection.rel());
+        outer.andNot(selection.rel().columnSet());
+        return WrittenCalls.mentioning(scope.inputsAmong(outer), exists);
     }
 
     Expr scalar(Query query) {

@@ -36,6 +36,7 @@ final class SystemCalls {
     Expr session(String schema, Name name, SystemObjects.SessionFunction function, List<Expr> given) {
         List<Expr> arguments = converted(name, given, function.parameters());
         context.effects.add(effectOf(name.name(), function));
+        context.settings.note(name.name(), arguments);
         if (!function.acts() && !readsColumns(arguments)) {
             return context.sessionCall(new SessionCall(schema, name.name(), arguments, function.result()));
         }
@@ -108,7 +109,10 @@ final class SystemCalls {
             return null;
         }
         SqlType source = value.type().scalar().kind().category() == 'N' ? SqlType.OID : SqlType.TEXT;
-        Expr operand = resolver.cast(value, type.isArray() ? source.array() : source, CastContext.EXPLICIT);
+        Expr operand = resolver.cast(
+                type.isArray() ? value : new NamingLiterals(context).current(value, type),
+                type.isArray() ? source.array() : source,
+                CastContext.EXPLICIT);
         Expr named = catalog(Relations.SYSTEM_SCHEMA, type.toString(), List.of(operand))
                 .orElse(null);
         return named == null || type.firstIndex() == 1 ? named : new Expr.Cast(named, type, false);

@@ -54,6 +54,9 @@ final class TableFunctions {
                 .tableFunction(schema, name.name(), call.arguments().size());
         if (function.isPresent()) {
             context.requireSession(name + "()");
+            if (call.withOrdinality()) {
+                throw SqlException.unsupported("WITH ORDINALITY for " + name + "()");
+            }
             context.effects.add(Effect.READS_CATALOG);
             List<Expr> arguments = new SystemCalls(context)
                     .constants(
@@ -64,18 +67,20 @@ final class TableFunctions {
             Plan scan = new Plan.SystemScan(schema, name.name(), arguments, ColumnDef.types(columns));
             return new Relations(context).input(null, name.name(), scan, columns);
         }
-        FunctionCalls made = new FunctionCalls(context, scope);
-        if ((name.schema() != null
-                        || made.isKnown(name)
-                        || SetFunctions.outputs(name.name()).isEmpty())
-                && made.candidates(name).stream().anyMatch(InlinedDef.Function::returnsSet)) {
-            Optional<Input> given = made.rows(call, expressions.bindAll(call.arguments()));
-            if (given.isPresent()) {
-                return given.get();
-            }
+        FunctionChoice choice = new FunctionChoice(context);
+        List<SetFunctions.Output> builtIn = outputs(name);
+        boolean mayGiveRows =
+                !builtIn.isEmpty() || choice.candidates(name).stream().anyMatch(InlinedDef.Function::returnsSet);
+        List<Expr> arguments = mayGiveRows ? expressions.bindAll(call.arguments()) : List.of();
+        boolean isMade = mayGiveRows
+                && (choice.isCertain(name) || (choice.mayCompete(name) && choice.fitsBest(name, arguments)));
+        Optional<Input> made = isMade ? new FunctionCalls(context, scope).rows(call, arguments) : Optional.empty();
+        if (made.isPresent()) {
+            return made.get();
         }
-        List<SetFunctions.Output> outputs = outputs(name);
-        Selection rows = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
+        List<SetFunctions.Output> outputs = isMade ? List.of() : builtIn;
+        Selection rows = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, arguments);
+
         Rel rel = rows.rel();
         int width = rel.columns().size() - 1;
         // A function's one column takes the name of the table's alias.

@@ -30,6 +30,9 @@ interface Transcript {
 
     default void string(Expression.Text written, Expr value) {}
 
+    /** A literal names an object, a label or a time, which is called this today. */
+    default void named(Expr literal, String name) {}
+
     default void type(TypeName name, SqlType type) {}
 
     default void call(Name name, List<Expression> arguments) {}

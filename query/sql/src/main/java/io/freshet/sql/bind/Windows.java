@@ -10,6 +10,8 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.WindowCall;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.OrderItem;
 import io.freshet.sql.ast.WindowSpec;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
@@ -19,8 +21,10 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,11 +56,28 @@ final class Windows {
     private static final WindowCall ROW_NUMBER = new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER);
 
     private Map<String, WindowSpec> named = Map.of();
+    private final Set<Expression> used = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<Use, Column> columns = new LinkedHashMap<>();
     private final Map<Expr, Column> standIns = new LinkedHashMap<>();
 
     void define(Map<String, WindowSpec> definitions) {
         named = definitions;
+    }
+
+    void noteUse(WindowSpec spec) {
+        used.addAll(itemsOf(spec));
+    }
+
+    /** The items of the named windows that no call has used. */
+    List<Expression> unusedItems() {
+        return named.values().stream()
+                .flatMap(spec -> itemsOf(spec).stream())
+                .filter(used::add)
+                .toList();
+    }
+
+    private static List<Expression> itemsOf(WindowSpec spec) {
+        return Lists.concat(spec.partition(), Lists.map(spec.order(), OrderItem::value));
     }
 
     Map<String, WindowSpec> named() {
@@ -139,7 +160,7 @@ final class Windows {
             rel = rel.keep(context.subqueries.needs(
                     Lists.concat(Lists.concat(inputs, later), Lists.map(arrival, Sort::value)), rel));
             for (Map.Entry<Window, List<Result>> entry : windows.entrySet()) {
-                rel = compute(rel, entry.getKey(), entry.getValue(), arrival, context.ids);
+                rel = compute(rel, entry.getKey(), entry.getValue(), Orders.breakingTies(entry.getKey().sort(), arrival, context), context.ids);
             }
             return rel;
         }

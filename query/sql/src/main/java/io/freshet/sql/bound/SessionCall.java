@@ -8,8 +8,12 @@ import java.util.List;
  * A call that the session answers once for each execution.
  *
  * @param arguments they read no column, but may read parameters and earlier calls
+ * @param seesAllRows whether it stands in a plain view from whose owner no other view hides a row
  */
-public record SessionCall(String schema, String name, List<Expr> arguments, SqlType type) {
+public record SessionCall(String schema, String name, List<Expr> arguments, SqlType type, boolean seesAllRows) {
+    public SessionCall(String schema, String name, List<Expr> arguments, SqlType type) {
+        this(schema, name, arguments, type, false);
+    }
     /** Gives the handle through which rows call the functions of the catalog. */
     public static final String CATALOG = "$catalog";
 

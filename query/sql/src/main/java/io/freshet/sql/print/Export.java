@@ -19,6 +19,7 @@ import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.SinkDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
@@ -68,7 +69,8 @@ public final class Export {
         this.system = system;
     }
 
-    public static Script of(Catalog original, SystemObjects system) {
+    public static Script of(Catalog stored, SystemObjects system) {
+        Catalog original = new Trades(stored).asStated();
         List<InlinedDef.Function> postponed = ambiguousIn(original);
         Catalog catalog = original.apply(Lists.<InlinedDef.Function, CatalogChange>map(
                 postponed,

@@ -85,7 +85,7 @@ final class Lowering {
     }
 
     private Expr place(Expr expression) {
-        return Exprs.remapColumns(Evaluator.fold(expression), this::placeOf);
+        return Exprs.remapColumns(Evaluator.fold(WrittenCalls.inlined(expression)), this::placeOf);
     }
 
     /** A constant series stays a call, which is far smaller than its value. */

@@ -5,6 +5,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
 import java.util.List;
 
 /** Builds a recursive query, if its step is one whose fixed point is what PostgreSQL's iteration gives. */
@@ -67,7 +68,42 @@ public final class Recursion {
             case Step.Recursive r
             when order.equals(order(rel)) ->
                 Rel.of(new Step.Recursive(r.base(), r.step(), r.distinct(), Math.min(rows, r.rounds())), rel.columns());
+            case Step.Leaf(Plan plan)
+            when order.stream().map(Sort::value).allMatch(rel.columns()::contains) -> {
+                Plan stopped = stoppedAfter(
+                        rows,
+                        plan,
+                        Lists.map(order, sort -> sort.at(rel.columns().indexOf(sort.value()))));
+                yield stopped.equals(plan) ? rel : Rel.of(new Step.Leaf(stopped), rel.columns());
+            }
             default -> rel;
+        };
+    }
+
+    /** The same within a plain view. */
+    private static Plan stoppedAfter(long rows, Plan plan, List<SortKey> order) {
+        int width = plan.types().size();
+        return switch (plan) {
+            case Plan.TopK top when top.isFence() -> top.mapInputs(input -> stoppedAfter(rows, input, order));
+            case Plan.Project(Plan input, List<Expr> outputs)
+            when order.stream().allMatch(key -> outputs.get(key.column()) instanceof Expr.Column) ->
+                new Plan.Project(
+                        stoppedAfter(
+                                rows,
+                                input,
+                                Lists.map(
+                                        order,
+                                        key -> new SortKey(
+                                                ((Expr.Column) outputs.get(key.column())).index(),
+                                                key.descending(),
+                                                key.nullsFirst()))),
+                        outputs);
+            case Plan.Recursive(Plan base, Plan step, boolean distinct, Long rounds)
+            when rounds != null
+                    && order.equals(
+                            List.of(new SortKey(width - 1, false, false), new SortKey(width - 2, false, false))) ->
+                new Plan.Recursive(base, step, distinct, Math.min(rows, rounds));
+            default -> plan;
         };
     }
 

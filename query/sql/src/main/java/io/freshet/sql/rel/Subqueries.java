@@ -55,6 +55,14 @@ public final class Subqueries {
                 });
     }
 
+    /** The same wherever it is written. */
+    public Expr unguarded(Expr part) {
+        return Exprs.replaceColumns(part, column -> {
+            Subquery s = find(column);
+            return s == null ? column : placeholder(s.unguarded());
+        });
+    }
+
     /** The subquery that this column stands for, if it is a placeholder. */
     public @Nullable Subquery find(Expr expression) {
         return expression instanceof Column column ? pending.get(column.index()) : null;

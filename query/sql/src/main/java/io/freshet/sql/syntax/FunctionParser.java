@@ -6,8 +6,10 @@ import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.ast.TypeName;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE FUNCTION, from its name. */
@@ -16,6 +18,9 @@ final class FunctionParser {
     private final QueryParser queries;
     private @Nullable String body;
     private boolean quoted;
+
+    /** A stored header may be. */
+    private boolean isContradictory;
 
     FunctionParser(Tokens in, QueryParser queries) {
         this.in = in;
@@ -27,6 +32,12 @@ final class FunctionParser {
         FunctionHeader header = header();
         if (body == null) {
             throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, "no function body specified");
+        }
+        if (isContradictory) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        if (header.results().stream().anyMatch(result -> result.defaultValue() != null)) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "a function's result can have no default");
         }
         // They are the function's, and not the statement's.
         in.takeParameterCount();
@@ -45,6 +56,7 @@ final class FunctionParser {
         StringBuilder text = new StringBuilder(in.textSince(first)).append(" LANGUAGE sql");
         boolean strict = false;
         boolean isVolatile = true;
+        Set<String> settled = new HashSet<>();
         while (in.sees(Token.Kind.WORD)) {
             Token option = in.peek();
             if (in.accept("language")) {
@@ -57,9 +69,13 @@ final class FunctionParser {
                 body = body();
             } else {
                 if (in.acceptAny("immutable", "stable", "volatile")) {
+                    isContradictory |= !settled.add("volatility");
                     isVolatile = option.is("volatile");
-                } else if (in.accept("strict") || in.accept("returns", "null", "on", "null", "input")) {
-                    strict = true;
+                } else if (in.accept("strict")
+                        || in.accept("returns", "null", "on", "null", "input")
+                        || in.accept("called", "on", "null", "input")) {
+                    isContradictory |= !settled.add("strictness");
+                    strict = !option.is("called");
                 } else {
                     skipOption();
                 }
@@ -75,10 +91,7 @@ final class FunctionParser {
         in.refuse("security", "definer");
         if (in.acceptAny("parallel", "cost", "rows")) {
             in.next();
-        } else if (!in.accept("leakproof")
-                && !in.accept("not", "leakproof")
-                && !in.accept("security", "invoker")
-                && !in.accept("called", "on", "null", "input")) {
+        } else if (!in.accept("leakproof") && !in.accept("not", "leakproof") && !in.accept("security", "invoker")) {
             throw SqlException.unsupported("the function option " + in.label().toUpperCase(Locale.ROOT));
         }
     }
@@ -115,6 +128,13 @@ final class FunctionParser {
     }
 
     private Statement.Column typed(String name) {
+        for (int dots = 1; dots <= 3; dots++) {
+            if (in.peek(2 * dots - 1).is(".")
+                    && in.peek(2 * dots + 1).is("%")
+                    && in.peek(2 * dots + 2).is("type")) {
+                throw SqlException.unsupported("%TYPE");
+            }
+        }
         TypeName type = new TypeParser(in).type();
         return new Statement.Column(
                 name,

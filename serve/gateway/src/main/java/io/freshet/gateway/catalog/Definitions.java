@@ -54,7 +54,7 @@ final class Definitions {
         CatalogFunctions.define("pg_get_statisticsobjdef_expressions(oid) text[]", _ -> null);
         CatalogFunctions.define(
                 "pg_get_serial_sequence(text, text) text",
-                call -> call.relation(0).flatMap(_ -> Optional.empty()));
+                call -> call.relation(0).stream().flatMap(Sequence::of).filter(each -> each.key().name().equals(call.text(1))).findAny().map(each -> each.asRelation().qualifiedName().quoted()));
         CatalogFunctions.define("format_type(oid, int4) text", false, Definitions::formatType);
         CatalogFunctions.define(
                 "oidvectortypes(oidvector) text",
@@ -227,11 +227,12 @@ final class Definitions {
     }
 
     private static String describe(Search search, Relation relation) {
-        ObjectKind kind = switch (relation.kind()) {
-            case Relation.TABLE -> ObjectKind.TABLE;
-            case Relation.VIEW -> ObjectKind.VIEW;
-            case Relation.INDEX -> ObjectKind.INDEX;
-            default -> ObjectKind.MATERIALIZED_VIEW;
+        String kind = switch (relation.kind()) {
+            case Relation.TABLE -> "table";
+            case Relation.VIEW -> "view";
+            case Relation.INDEX -> "index";
+            case Relation.SEQUENCE -> "sequence";
+            default -> "materialized view";
         };
         return kind + " " + search.written(relation);
     }

@@ -82,6 +82,12 @@ final class Dependencies {
                 add(new Part("pg_attrdef", column.oid()), part(relation, column), AUTOMATIC, sheet);
             }
         }
+        Sequence.of(relation).forEach(each -> {
+            Part sequence = new Part("pg_class", each.oid());
+            add(sequence, new Part("pg_namespace", image.schemaOid(relation.schema())), NORMAL, sheet);
+            add(sequence, part(relation, each.key()), AUTOMATIC, sheet);
+            add(new Part("pg_attrdef", each.key().oid()), sequence, NORMAL, sheet);
+        });
         if (relation.isView()) {
             Part rule = new Part("pg_rewrite", relation.oid());
             add(rule, whole, INTERNAL, sheet);

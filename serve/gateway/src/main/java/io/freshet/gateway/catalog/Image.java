@@ -140,7 +140,7 @@ public final class Image {
             boolean dropped = table.dropped().contains(place);
             columns.add(new Relation.Column(
                     place + 1,
-                    column,
+Sequence.withFreeName(column, table.source(), name -> byName.containsKey(name) || catalog.relationNamed(name).isPresent()),
                     dropped ? 0 : column.type().oid(),
                     dropped ? 0 : oids.of(Oids.columnId(catalog, table, place)),
                     dropped));
@@ -167,7 +167,7 @@ public final class Image {
     private void add(Relation relation) {
         relations.add(relation);
         relation.indexed().forEach(index -> indexes.put(index.index().oid(), index));
-        Stream.concat(Stream.of(relation), relation.indexed().map(Relation.Indexed::asRelation))
+        relation.withParts()
                 .forEach(each -> {
                     byOid.put(each.oid(), each);
                     byName.put(each.qualifiedName(), each);
@@ -193,8 +193,8 @@ public final class Image {
         return relations.stream().filter(relation -> relation.kind() == kind);
     }
 
-    Stream<Relation> withIndexes() {
-        return Stream.concat(relations.stream(), indexes.keySet().stream().flatMap(oid -> relation(oid).stream()));
+    Stream<Relation> withParts() {
+        return relations.stream().flatMap(Relation::withParts);
     }
 
     Collection<Relation.Indexed> indexes() {

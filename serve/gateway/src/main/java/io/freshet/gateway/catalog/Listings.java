@@ -22,6 +22,7 @@ public final class Listings {
 
     static {
         RelationListings.define();
+        Sequence.define();
         TypeListings.define();
         RoutineListings.define();
         RoleListings.define();

@@ -26,7 +26,7 @@ public final class Oids {
     static final long SYSTEM_SCHEMA = 11;
     static final long PUBLIC_SCHEMA = 2200;
 
-    /** They are even, and the odd one after a table's is its primary key's. Those of enums come after them all. */
+    /** They are even, and the odd one after a table's is its primary key's, as that after a column's is its sequence's. Those of enums come after them all. */
     private static final long FIRST = 1 << 15;
 
     private static final long SLOTS = ((1L << 30) - FIRST) / 2;

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table, a view or an index, as PostgreSQL's catalogs show it.
+ * A table, a view, an index or a sequence, as PostgreSQL's catalogs show it.
  *
- * @param id 0 for one of the catalogs' own, and for a primary key's index that of its table
+ * @param id 0 for one of the catalogs' own, and for a primary key's index or sequence that of its table
  * @param kind {@code relkind}
  * @param columns with a table's dropped ones, so that a column's number is one more than its place
  */
@@ -23,6 +23,7 @@ record Relation(long id, long oid, char kind, String schema, String name, List<C
     static final char MATERIALIZED_VIEW = 'm';
     static final char VIEW = 'v';
     static final char INDEX = 'i';
+    static final char SEQUENCE = 'S';
 
     /**
      * @param oid that of a table's column's default and NOT NULL constraint
@@ -93,6 +94,11 @@ record Relation(long id, long oid, char kind, String schema, String name, List<C
 
     Stream<Indexed> indexed() {
         return indexes.stream().map(index -> new Indexed(this, index));
+    }
+
+    /** Itself, its indexes and its sequence. */
+    Stream<Relation> withParts() {
+        return Stream.of(Stream.of(this), indexed().map(Indexed::asRelation), Sequence.of(this).map(Sequence::asRelation)).flatMap(each -> each);
     }
 
     QualifiedName qualifiedName() {

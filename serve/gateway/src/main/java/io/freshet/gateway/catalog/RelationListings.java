@@ -25,10 +25,10 @@ final class RelationListings {
                                 image.ownerOid(image.catalog.schemaNamed(name).orElse(0L)))
                         .set("nspacl", Grants.ofSchema(image, name))));
         Listings.defineForAll(
-                "pg_class", (image, sheet) -> image.withIndexes().forEach(each -> relation(image, each, sheet)));
+                "pg_class", (image, sheet) -> image.withParts().forEach(each -> relation(image, each, sheet)));
         Listings.defineForAll(
                 "pg_attribute",
-                (image, sheet) -> image.withIndexes()
+                (image, sheet) -> image.withParts()
                         .forEach(each -> each.columns().forEach(column -> attribute(each, column, sheet))));
         Listings.define(
                 "pg_attrdef",
@@ -62,6 +62,7 @@ final class RelationListings {
 
     private static void relation(Image image, Relation relation, Sheet sheet) {
         boolean isIndex = relation.kind() == Relation.INDEX;
+        boolean isPart = isIndex || relation.kind() == Relation.SEQUENCE;
         boolean asInvoker = image.catalog
                 .inlined(relation.id())
                 .filter(InlinedDef::asInvoker)
@@ -72,15 +73,15 @@ final class RelationListings {
                 .set("relnamespace", image.schemaOid(relation.schema()))
                 .set("relowner", image.ownerOid(relation.id()))
                 .set("relkind", relation.kind())
-                .set("relam", isIndex ? BTREE : relation.kind() == Relation.VIEW ? 0 : HEAP)
+                .set("relam", isIndex ? BTREE : isPart || relation.kind() == Relation.VIEW ? 0 : HEAP)
                 .set("relnatts", relation.columns().size())
                 .set("relhasindex", !relation.indexes().isEmpty())
                 .set("relhasrules", relation.isView())
                 .set("reltuples", -1.0)
                 .set("relpersistence", 'p')
-                .set("relreplident", isIndex || relation.kind() == Relation.VIEW || relation.isBuiltIn() ? 'n' : 'd')
+                .set("relreplident", isPart || relation.kind() == Relation.VIEW || relation.isBuiltIn() ? 'n' : 'd')
                 .set("relispopulated", true)
-                .set("relacl", isIndex ? null : Grants.ofRelation(image, relation))
+                .set("relacl", isPart ? null : Grants.ofRelation(image, relation))
                 .set("reloptions", asInvoker ? List.of("security_invoker=true") : null);
     }
 

@@ -217,7 +217,8 @@ final class SessionCalls {
                     return Futures.cause(failure) instanceof SqlException error
                                     && !call.name().equals(SystemFunctions.SET_CONFIG)
                                     // An error that only some rows raise could tell of those that a view hides.
-                                    && !planned.prepared().lookups().hidesRows()
+                                    && (call.seesAllRows()
+                                            || !planned.prepared().lookups().hidesRows())
                                     && uses.mayFailLater(index)
                             ? CompletableFuture.completedFuture(new Datum.Failure(error.error()))
                             : CompletableFuture.failedFuture(failure);

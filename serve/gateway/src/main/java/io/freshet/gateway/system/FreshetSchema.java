@@ -8,7 +8,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.Trades;
 import io.freshet.sql.print.Export;
 import io.freshet.sql.print.QueryText;
 import java.util.List;
@@ -68,8 +67,7 @@ final class FreshetSchema {
     private static CompletableFuture<List<Map.Entry<Integer, String>>> definitions(Caller caller, Job job) {
         Catalog catalog = caller.catalog();
         caller.user().checkSuperuser(catalog, "export the definitions");
-        return job.offload(() -> Export.of(new Trades(catalog).asStated(), SystemCatalog.OBJECTS)
-                        .whole())
+        return job.offload(() -> Export.of(catalog, SystemCatalog.OBJECTS).whole())
                 .thenApply(all -> IntStream.range(0, all.size())
                         .mapToObj(i -> Map.entry(i + 1, all.get(i)))
                         .toList());

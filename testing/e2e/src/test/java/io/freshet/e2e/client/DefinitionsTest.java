@@ -14,15 +14,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schemas, owners, plain views, renaming and functions, through real drivers. */
 class DefinitionsTest {
     private static final String PASSWORD = "a secret";
 
-    @Test
-    void aScriptGivesWhatPostgresGives() throws SQLException, IOException {
-        String script = new String(
-                DefinitionsTest.class.getResourceAsStream("/definitions.sql").readAllBytes(), StandardCharsets.UTF_8);
+    @ParameterizedTest
+    @ValueSource(strings = {"/definitions.sql", "/inlining.sql"})
+    void aScriptGivesWhatPostgresGives(String file) throws SQLException, IOException {
+        String script =
+                new String(DefinitionsTest.class.getResourceAsStream(file).readAllBytes(), StandardCharsets.UTF_8);
         List<String> differences = new ArrayList<>();
         try (Client postgres = new Client(PostgresServer.shared().newDatabase());
                 Client freshet = Client.of(1)) {

@@ -185,6 +185,23 @@ class ToolsTest {
                 .isEqualTo(dump(postgres));
     }
 
+    @Test
+    void aDumpOfSerialKeysNumbersRowsInPostgres(@TempDir Path folder) throws IOException {
+        psql(postgres, "CREATE DATABASE numbered");
+        String numbered = postgres.replaceFirst("/freshet$", "/numbered");
+        // Both sequences would be called a_b_c_seq.
+        psql(cluster.url(), "CREATE TABLE orders.a (b_c serial PRIMARY KEY); CREATE TABLE orders.a_b (c bigserial PRIMARY KEY)");
+        try {
+            psql(numbered, "\\i " + Files.writeString(folder.resolve("dump.sql"), dump(cluster.url())));
+        } finally {
+            psql(cluster.url(), "DROP TABLE orders.a, orders.a_b");
+        }
+
+        for (String table : List.of("orders.a", "orders.a_b")) {
+            assertThat(psql(numbered, "INSERT INTO " + table + " DEFAULT VALUES RETURNING *")).isEqualTo("1");
+        }
+    }
+
     private static String dump(String url) {
         return Program.run(List.of(
                         PostgresPrograms.find("pg_dump").toString(), "--schema-only", "--exclude-schema=history", url))

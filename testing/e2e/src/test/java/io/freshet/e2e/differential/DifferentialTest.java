@@ -37,8 +37,17 @@ class DifferentialTest {
 
     @Test
     void viewsEqualPostgresAfterEveryTransaction() throws Exception {
+        runCases(false);
+    }
+
+    @Test
+    void soDoViewsOverPlainViewsAndFunctionsOnceThoseAreReplaced() throws Exception {
+        runCases(true);
+    }
+
+    private void runCases(boolean wraps) throws Exception {
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            Callable<Void> task = this::runSeeds;
+            Callable<Void> task = () -> runSeeds(wraps);
             for (Future<Void> done : threads.invokeAll(Collections.nCopies(THREADS, task))) {
                 done.get();
             }
@@ -49,18 +58,18 @@ class DifferentialTest {
         assertThat(nonEmpty).as("checks with something to compare").isGreaterThan(checks / 3);
     }
 
-    private Void runSeeds() throws SQLException {
+    private Void runSeeds(boolean wraps) throws SQLException {
         try (Oracle oracle = new Oracle()) {
             for (long seed = nextSeed.getAndIncrement();
                     seed < FIRST + CASES && failures.size() < MAX_FAILURES;
                     seed = nextSeed.getAndIncrement()) {
                 Case subject = CaseGenerator.generate(seed);
-                switch (Trial.run(subject, oracle)) {
+                switch (Trial.run(subject, oracle, wraps)) {
                     case Outcome.Agreed outcome -> count(subject.aim(), outcome);
                     case Outcome.Skipped(String reason) -> skip(reason);
                     case Outcome.Failed failed ->
                         fail("Seed " + seed + ", "
-                                + Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle)));
+                                + Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle, wraps)));
                 }
             }
         }

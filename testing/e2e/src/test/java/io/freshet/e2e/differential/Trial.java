@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one case on both sides, and compares every view after every transaction. */
 final class Trial {
@@ -37,18 +38,25 @@ final class Trial {
     private final List<Watched> views = new ArrayList<>();
 
     private final Database database = new Database();
+    private final @Nullable Wrappers wrappers;
     private int checks;
     private int nonEmpty;
 
-    private Trial(Case subject, Oracle oracle) {
+    private Trial(Case subject, Oracle oracle, boolean wraps) {
+        this.wrappers = wraps ? new Wrappers(oracle, database, subject.tuning()) : null;
         this.subject = subject;
         this.oracle = oracle;
         this.tuning = new Dice(subject.tuning());
     }
 
     static Outcome run(Case subject, Oracle oracle) {
+        return run(subject, oracle, false);
+    }
+
+    /** @param wraps whether parts of its queries go into plain views and functions */
+    static Outcome run(Case subject, Oracle oracle, boolean wraps) {
         try {
-            return new Trial(subject, oracle).run();
+            return new Trial(subject, oracle, wraps).run();
         } catch (SQLException refusal) {
             return Outcome.Skipped.byPostgres(refusal);
         } catch (SqlException refusal) {
@@ -74,9 +82,11 @@ final class Trial {
         }
         for (Case.View view : subject.views()) {
             for (int variant : view.variants()) {
-                oracle.defineView(view.name(variant), view.query().render(variant));
+                String written = view.query().render(variant);
+                String query = wrappers == null ? written : wrappers.wrapped(view.name(variant), written);
+                oracle.defineView(view.name(variant), query);
                 try {
-                    database.define(view.definition(variant));
+                    database.define("CREATE MATERIALIZED VIEW " + view.name(variant) + " AS " + query);
                 } catch (SqlException refusal) {
                     // PostgreSQL too refuses a constant that fails, but only when it plans.
                     if (refusal.state().code().startsWith(DATA_EXCEPTIONS)) {
@@ -92,6 +102,11 @@ final class Trial {
                             "columns", columns + " but PostgreSQL has " + oracle.columns(defined.name()));
                 }
             }
+        }
+        if (wrappers != null) {
+            wrappers.replaceSome();
+            views.replaceAll(watched ->
+                    new Watched(database.catalog().view(watched.view.name()).orElseThrow(), watched.types));
         }
         return replay();
     }

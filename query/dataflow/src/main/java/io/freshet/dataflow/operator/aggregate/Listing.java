@@ -11,6 +11,7 @@ import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.ValueOrder;
 import io.freshet.plan.SortKey;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -20,9 +21,9 @@ import java.util.List;
 
 /** {@code string_agg} and {@code array_agg}. Each group's items are kept in order, and a changed group is written anew. */
 final class Listing implements Accumulator {
-    private static final int MAX_BYTES = 16 << 20;
-    private static final SqlError TOO_LONG =
-            new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "an aggregated string or array is over 16 MB");
+    private static final int MAX_BYTES = Errors.MAX_VALUE_BYTES;
+    private static final SqlError TOO_LONG = new SqlError(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "an aggregated string or array is over " + (MAX_BYTES >> 20) + " MB");
 
     private final KeyedTable table;
     private final int[] sortedBy;

@@ -1,0 +1,9 @@
+# `string_agg` failed at 16 MB
+
+**How it showed.** A model testing as a new user took `md5(string_agg(...))` of 20 MB (`promise/checksum-by-string-agg-fails-at-16-mb`). The manual allows a computed value 64 MiB.
+
+**Cause and fix.** `Listing` had a limit of its own. It now has that of every computed value.
+
+**Test.** `ScaleTest.anAggregatedValueMayBeAsLongAsAnyOther`.
+
+**Cost.** The limit has no version. While two builds run side by side, such a view can fail on one and have its row on the other.

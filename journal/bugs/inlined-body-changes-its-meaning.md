@@ -1,0 +1,21 @@
+# A plain view or function meant something else than in PostgreSQL
+
+Found by a model testing SQL beside PostgreSQL. The scripts are in `bugs/sql`, and [the design](../inlining.md) has its own page.
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `definition-over-a-sorted-view-loses-its-order` | A stored query's input was rebuilt without its order | It keeps the order |
+| `function-result-has-its-bodys-collation` | The body's values were only cast | Parameters and the result take the call's collation |
+| `inlined-function-changes-what-is-grouped` | Grouping saw the body, and not the call | `WrittenCalls` |
+| `parameter-hides-a-tables-row` | Parameters were outer columns, which come before whole rows | They come last |
+| `function-of-one-column-gives-json-objects` | One column was taken for a row of one field | It is a bare value |
+| `plain-view-of-labels-ignores-the-databases-collation` | A view was bound once, alone | One that reads no source is bound beside its reader's databases. So is a parameter's default |
+| `plain-view-reads-a-setting-that-its-case-skips` | Under a view that hides rows, every call's error came at once, lest it tell of them | The view's own calls wait for a row, if its owner owns every plain view below it |
+| `function-that-returns-a-tables-rows-is-called-invalid` | Row types and `%TYPE` were unknown, and the last rule for overloads was missing | The first two give `0A000`, and the rule is there |
+
+Also mended, from that model's leads: a `LIMIT` ends a recursion behind a plain view, a replacement may not rename a parameter, and options that contradict each other are refused.
+
+**Test.** `inlining.sql` in `DefinitionsTest`, `FollowedMeaningsTest.aPlainViewOfLiteralsAndADefaultFollowTheDatabaseBesideThem`, and the wrapped cases of `DifferentialTest`.
+`wrong/upgrade-keeps-a-wrong-meaning-of-plain-views-and-functions` upgrades such views from 0.4.0.
+
+**Cost.** Those views are filled again at the upgrade. A new query with an ungrouped argument that the body ignores gets `42803`, as in PostgreSQL. A stored one is still planned.
