@@ -10,6 +10,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Twins;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
@@ -116,6 +117,21 @@ class StoredQueriesTest {
     }
 
     @Test
+    void anExportLeavesDependentsWithAViewThatWasSwappedForItsTwin() {
+        Catalog before = run("CREATE TABLE s.t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS TABLE s.t;"
+                + "CREATE MATERIALIZED VIEW report AS SELECT id FROM v");
+        Catalog made =
+                run(before, "CREATE MATERIALIZED VIEW twin AS TABLE s.t; ALTER MATERIALIZED VIEW v RENAME TO former");
+        CatalogChange.Rename swap =
+                new CatalogChange.Rename(made.view("twin").orElseThrow().relation(), "public", "v");
+
+        Catalog swapped = made.apply(new Twins(made).insteadOf(swap, before).orElseThrow());
+
+        assertThat(Export.of(swapped, SystemObjects.NONE).whole())
+                .anyMatch(statement -> statement.contains("report") && statement.contains("former"));
+    }
+
+    @Test
     void aSourceIsExportedWithoutItsPasswords() {
         PostgresSourceDef.Server server = new PostgresSourceDef.Server(
                 "db", 5432, "my shop", "me", "sealed", Map.of("sslmode", "require", "sslpassword", "sealed"));
@@ -158,7 +174,11 @@ class StoredQueriesTest {
     }
 
     private Catalog run(String script) {
-        Catalog catalog = Catalog.empty(List.of("s"));
+        return run(Catalog.empty(List.of("s")), script);
+    }
+
+    private Catalog run(Catalog start, String script) {
+        Catalog catalog = start;
         String zone = null;
         for (Parsed parsed : Sql.parse(script)) {
             if (parsed.statement() instanceof Command.SetSetting set) {

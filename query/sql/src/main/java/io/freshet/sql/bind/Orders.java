@@ -61,11 +61,10 @@ final class Orders {
         Set<Expr> determined = new HashSet<>();
         keyed.forEach(range -> determined.addAll(Field.values(range.fields())));
         List<Sort> separators = ascending(Stream.concat(
-                                keyed.stream().flatMap(range -> range.keys().getFirst().stream()),
-                                Field.values(input.names().fields()).stream()
-                                        .filter(value -> !determined.contains(value)))
-                        .map(Orders::sortable)
-                        .toList());
+                        keyed.stream().flatMap(range -> range.keys().getFirst().stream()),
+                        Field.values(input.names().fields()).stream().filter(value -> !determined.contains(value)))
+                .map(Orders::sortable)
+                .toList());
         context.separators.addAll(separators);
         return then(input.order(), separators);
     }
@@ -73,7 +72,8 @@ final class Orders {
     /** As much of the order of arrival as breaks a window's ties. Outer rows need be told apart only for the sake of a later key. */
     static List<Sort> breakingTies(List<Sort> own, List<Sort> arrival, Context context) {
         List<Sort> left = then(own, arrival).stream().skip(own.size()).toList();
-        int needless = (int) left.reversed().stream().takeWhile(context.separators::contains).count();
+        int needless = (int)
+                left.reversed().stream().takeWhile(context.separators::contains).count();
         return needless > 0 && context.bindsAs(6) ? left.subList(0, left.size() - needless) : arrival;
     }
 

@@ -160,7 +160,12 @@ final class Windows {
             rel = rel.keep(context.subqueries.needs(
                     Lists.concat(Lists.concat(inputs, later), Lists.map(arrival, Sort::value)), rel));
             for (Map.Entry<Window, List<Result>> entry : windows.entrySet()) {
-                rel = compute(rel, entry.getKey(), entry.getValue(), Orders.breakingTies(entry.getKey().sort(), arrival, context), context.ids);
+                rel = compute(
+                        rel,
+                        entry.getKey(),
+                        entry.getValue(),
+                        Orders.breakingTies(entry.getKey().sort(), arrival, context),
+                        context.ids);
             }
             return rel;
         }

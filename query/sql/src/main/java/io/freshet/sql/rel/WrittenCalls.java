@@ -15,7 +15,7 @@ public final class WrittenCalls {
 
     private static final String NAME = "$called";
 
-    /** @param value what the function's body gives for the arguments */
+    /** Its value is what the function's body gives for the arguments. */
     public record Call(long function, List<Expr> arguments, Expr value) {
         public Expr toExpr() {
             return new Expr.Call(NAME, Lists.concat(List.of(Exprs.int8(function), value), arguments), value.type());

@@ -7,13 +7,11 @@ import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ObjectNameType;
-import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.IndexDef;
 import io.freshet.plan.InlinedDef;
-import io.freshet.plan.ObjectKind;
 import io.freshet.sql.bind.StoredQuery;
 import io.freshet.sql.print.QueryText;
 import io.freshet.sql.rel.Lists;
@@ -54,7 +52,11 @@ final class Definitions {
         CatalogFunctions.define("pg_get_statisticsobjdef_expressions(oid) text[]", _ -> null);
         CatalogFunctions.define(
                 "pg_get_serial_sequence(text, text) text",
-                call -> call.relation(0).stream().flatMap(Sequence::of).filter(each -> each.key().name().equals(call.text(1))).findAny().map(each -> each.asRelation().qualifiedName().quoted()));
+                call -> call.relation(0).stream()
+                        .flatMap(Sequence::of)
+                        .filter(each -> each.key().name().equals(call.text(1)))
+                        .findAny()
+                        .map(each -> each.asRelation().qualifiedName().quoted()));
         CatalogFunctions.define("format_type(oid, int4) text", false, Definitions::formatType);
         CatalogFunctions.define(
                 "oidvectortypes(oidvector) text",
@@ -107,8 +109,7 @@ final class Definitions {
         return " "
                 + catalog.viewOfRelation(view.id())
                         .map(stored -> QueryText.of(stored, catalog))
-                        .orElseGet(() ->
-                                QueryText.of(catalog.inlined(view.id()).orElseThrow(), catalog, SystemCatalog.OBJECTS))
+                        .orElseGet(() -> QueryText.of(catalog.inlined(view.id()).orElseThrow(), catalog, image.system))
                 + ";";
     }
 
@@ -185,7 +186,7 @@ final class Definitions {
     }
 
     private static String body(Image image, InlinedDef.Function function) {
-        String query = QueryText.of(function, image.catalog, SystemCatalog.OBJECTS);
+        String query = QueryText.of(function, image.catalog, image.system);
         return function.quoted() ? "AS '" + query.replace("'", "''") + "'" : "BEGIN ATOMIC\n " + query + ";\nEND";
     }
 

@@ -13,6 +13,7 @@ import io.freshet.plan.Trades;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
+import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
@@ -45,6 +46,9 @@ public final class Image {
     final long role;
     final Oids oids;
 
+    /** What stored queries may name besides, for writing them out. */
+    final SystemObjects system;
+
     /** The OID of each schema. */
     final Map<String, Long> schemas = new LinkedHashMap<>();
 
@@ -56,7 +60,8 @@ public final class Image {
     private final Map<Long, Relation.Indexed> indexes = new LinkedHashMap<>();
     private final Map<Object, Object> computed = new ConcurrentHashMap<>();
 
-    private Image(Catalog origin, long role) {
+    private Image(Catalog origin, long role, SystemObjects system) {
+        this.system = system;
         this.origin = origin;
         this.catalog = new Trades(origin).asStated();
         this.role = role;
@@ -65,7 +70,7 @@ public final class Image {
 
     /** It has only what is built in. */
     static Image ofBuiltIns() {
-        Image image = new Image(Catalog.empty(List.of()), Roles.FIRST_USER.id());
+        Image image = new Image(Catalog.empty(List.of()), Roles.FIRST_USER.id(), SystemObjects.NONE);
         image.schemas.putAll(Schemas.BUILT_IN);
         SystemTables.all().forEach(image::add);
         return image;
@@ -83,8 +88,8 @@ public final class Image {
     }
 
     /** Takes time in proportion to the catalog. */
-    public static Image of(Catalog catalog, long role) {
-        Image image = new Image(catalog, role);
+    public static Image of(Catalog catalog, long role, SystemObjects system) {
+        Image image = new Image(catalog, role, system);
         image.list();
         synchronized (KEPT) {
             KEPT.removeIf(kept -> Stream.ofNullable(kept.get()).allMatch(other -> other.role == role));
@@ -140,7 +145,11 @@ public final class Image {
             boolean dropped = table.dropped().contains(place);
             columns.add(new Relation.Column(
                     place + 1,
-Sequence.withFreeName(column, table.source(), name -> byName.containsKey(name) || catalog.relationNamed(name).isPresent()),
+                    Sequence.withFreeName(
+                            column,
+                            table.source(),
+                            name -> byName.containsKey(name)
+                                    || catalog.relationNamed(name).isPresent()),
                     dropped ? 0 : column.type().oid(),
                     dropped ? 0 : oids.of(Oids.columnId(catalog, table, place)),
                     dropped));
@@ -167,11 +176,10 @@ Sequence.withFreeName(column, table.source(), name -> byName.containsKey(name) |
     private void add(Relation relation) {
         relations.add(relation);
         relation.indexed().forEach(index -> indexes.put(index.index().oid(), index));
-        relation.withParts()
-                .forEach(each -> {
-                    byOid.put(each.oid(), each);
-                    byName.put(each.qualifiedName(), each);
-                });
+        relation.withParts().forEach(each -> {
+            byOid.put(each.oid(), each);
+            byName.put(each.qualifiedName(), each);
+        });
     }
 
     /** Computes something once. Two threads may both do it, since it may take long, and need other such things. */

@@ -98,7 +98,11 @@ record Relation(long id, long oid, char kind, String schema, String name, List<C
 
     /** Itself, its indexes and its sequence. */
     Stream<Relation> withParts() {
-        return Stream.of(Stream.of(this), indexed().map(Indexed::asRelation), Sequence.of(this).map(Sequence::asRelation)).flatMap(each -> each);
+        return Stream.of(
+                        Stream.of(this),
+                        indexed().map(Indexed::asRelation),
+                        Sequence.of(this).map(Sequence::asRelation))
+                .flatMap(each -> each);
     }
 
     QualifiedName qualifiedName() {

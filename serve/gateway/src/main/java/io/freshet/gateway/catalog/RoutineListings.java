@@ -1,7 +1,6 @@
 package io.freshet.gateway.catalog;
 
 import io.freshet.core.Check;
-import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.sql.print.QueryText;
@@ -66,9 +65,7 @@ final class RoutineListings {
                 .set(
                         "proargnames",
                         all.stream().allMatch(each -> each.name().isEmpty()) ? null : Lists.map(all, ColumnDef::name))
-                .set(
-                        function.quoted() ? "prosrc" : "prosqlbody",
-                        QueryText.of(function, image.catalog, SystemCatalog.OBJECTS));
+                .set(function.quoted() ? "prosrc" : "prosqlbody", QueryText.of(function, image.catalog, image.system));
         if (!routine.tableColumns().isEmpty()) {
             sheet.set("proallargtypes", Lists.map(all, each -> each.type().oid()))
                     .set(

@@ -19,11 +19,13 @@ record Sequence(Relation table, Relation.Column key, String name) {
 
     static Stream<Sequence> of(Relation table) {
         return table.liveColumns().stream()
-                .flatMap(column -> nameFor(column.definition()).map(name -> new Sequence(table, column, name)).stream());
+                .flatMap(
+                        column -> nameFor(column.definition()).map(name -> new Sequence(table, column, name)).stream());
     }
 
     private static Optional<String> nameFor(ColumnDef column) {
-        return Serial.sequenceOf(column.defaultValue()).map(full -> Identifiers.parse(full).getLast());
+        return Serial.sequenceOf(column.defaultValue())
+                .map(full -> Identifiers.parse(full).getLast());
     }
 
     /** The column, with a number after its sequence's name if that is taken, as it is by a renamed table's. */

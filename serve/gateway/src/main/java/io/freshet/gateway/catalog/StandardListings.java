@@ -2,7 +2,6 @@ package io.freshet.gateway.catalog;
 
 import io.freshet.core.Check;
 import io.freshet.expr.value.GrantType;
-import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.access.RoleDef;
@@ -212,9 +211,7 @@ final class StandardListings {
                             .set(
                                     "routine_definition",
                                     QueryText.of(
-                                            Check.notNull(routine.made(), "the function"),
-                                            image.catalog,
-                                            SystemCatalog.OBJECTS))
+                                            Check.notNull(routine.made(), "the function"), image.catalog, image.system))
                             .set("parameter_style", "GENERAL")
                             .set(
                                     "is_deterministic",

@@ -32,7 +32,7 @@ final class Readings {
                 List<String> path = caller.searchPath();
                 return Image.kept(catalog, role)
                         .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> job.offload(() -> Image.of(catalog, role)))
+                        .orElseGet(() -> job.offload(() -> Image.of(catalog, role, SystemCatalog.OBJECTS)))
                         .thenApply(image -> new Search(image, path));
             });
         }

@@ -45,7 +45,7 @@ public final class SystemCatalog implements SystemObjects {
         long role = caller.user().roleIn(catalog);
         return CatalogTypes.withOid(oid)
                 .or(() -> CatalogFunctions.enumWithOid(
-                                Image.kept(catalog, role).orElseGet(() -> Image.of(catalog, role)), oid)
+                                Image.kept(catalog, role).orElseGet(() -> Image.of(catalog, role, OBJECTS)), oid)
                         .map(EnumParameters::byName));
     }
 

@@ -190,7 +190,9 @@ class ToolsTest {
         psql(postgres, "CREATE DATABASE numbered");
         String numbered = postgres.replaceFirst("/freshet$", "/numbered");
         // Both sequences would be called a_b_c_seq.
-        psql(cluster.url(), "CREATE TABLE orders.a (b_c serial PRIMARY KEY); CREATE TABLE orders.a_b (c bigserial PRIMARY KEY)");
+        psql(
+                cluster.url(),
+                "CREATE TABLE orders.a (b_c serial PRIMARY KEY); CREATE TABLE orders.a_b (c bigserial PRIMARY KEY)");
         try {
             psql(numbered, "\\i " + Files.writeString(folder.resolve("dump.sql"), dump(cluster.url())));
         } finally {
@@ -198,7 +200,8 @@ class ToolsTest {
         }
 
         for (String table : List.of("orders.a", "orders.a_b")) {
-            assertThat(psql(numbered, "INSERT INTO " + table + " DEFAULT VALUES RETURNING *")).isEqualTo("1");
+            assertThat(psql(numbered, "INSERT INTO " + table + " DEFAULT VALUES RETURNING *"))
+                    .isEqualTo("1");
         }
     }
 
