@@ -55,6 +55,7 @@ public final class Image {
     /** The tables and views. */
     final List<Relation> relations = new ArrayList<>();
 
+    private final EnumNamesakes namesakes;
     private final Map<Long, Relation> byOid = new HashMap<>();
     private final Map<QualifiedName, Relation> byName = new HashMap<>();
     private final Map<Long, Relation.Indexed> indexes = new LinkedHashMap<>();
@@ -66,6 +67,7 @@ public final class Image {
         this.catalog = new Trades(origin).asStated();
         this.role = role;
         this.oids = new Oids(catalog);
+        this.namesakes = new EnumNamesakes(catalog);
     }
 
     /** It has only what is built in. */
@@ -121,11 +123,11 @@ public final class Image {
                         view.relation(),
                         Relation.MATERIALIZED_VIEW,
                         view.qualifiedName(),
-                        view.columns(),
+                        namesakes.listed(view.columns()),
                         indexes(catalog.indexesOf(view), view.columns())));
         for (InlinedDef view : catalog.inlined()) {
             if (view instanceof InlinedDef.PlainView && user.mayUse(catalog, view.id())) {
-                add(view.id(), Relation.VIEW, view.name(), view.columns(), List.of());
+                add(view.id(), Relation.VIEW, view.name(), namesakes.listed(view.columns()), List.of());
             }
         }
     }
@@ -140,7 +142,7 @@ public final class Image {
     private void add(TableDef table) {
         long id = catalog.relationOf(table);
         List<Relation.Column> columns = new ArrayList<>();
-        for (ColumnDef column : table.columns()) {
+        for (ColumnDef column : namesakes.listed(table.columns())) {
             int place = columns.size();
             boolean dropped = table.dropped().contains(place);
             columns.add(new Relation.Column(

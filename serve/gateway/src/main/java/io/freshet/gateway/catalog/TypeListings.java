@@ -19,7 +19,8 @@ final class TypeListings {
         Listings.defineBuiltIn("pg_type", sheet -> Types.builtIns().forEach(type -> type(type, sheet)));
         Listings.define(
                 "pg_type",
-                (image, sheet) -> Types.enums(image).values().forEach(type -> type(Types.describe(type), sheet)));
+                (image, sheet) ->
+                        Types.enums(image).values().forEach(type -> type(Types.describe(image, type), sheet)));
         Listings.define("pg_enum", (image, sheet) -> Types.enums(image).values().forEach(type -> labels(type, sheet)));
         Listings.defineBuiltIn(
                 "pg_range",
@@ -62,7 +63,7 @@ final class TypeListings {
                 type.detail() instanceof TypeDetail.Enumeration enumeration ? enumeration.labels() : List.of();
         for (int i = 0; i < labels.size(); i++) {
             sheet.row()
-                    .set("oid", Oids.of(type + "." + labels.get(i)))
+                    .set("oid", Oids.of(EnumNamesakes.sourceOf(type).orElse("") + type + "." + labels.get(i)))
                     .set("enumtypid", type.oid())
                     .set("enumsortorder", i + 1.0)
                     .set("enumlabel", labels.get(i));

@@ -73,7 +73,7 @@ final class Types {
                                 type.text("typname").matches("any(compatible)?(element|array|nonarray|enum|range)?"));
     }
 
-    /** Of the columns that the role may see, by their OIDs. Those of one name in several sources have one OID. */
+    /** Of the columns that the role may see, by their OIDs. */
     static Map<Long, SqlType> enums(Image image) {
         return image.once("enums", () -> {
             Map<Long, SqlType> enums = new TreeMap<>();
@@ -92,9 +92,12 @@ final class Types {
     }
 
     /** An enum's or its array's row. */
-    static Facts.Fact describe(SqlType type) {
+    static Facts.Fact describe(Image image, SqlType type) {
         String name = ((TypeDetail.Named) Check.notNull(type.scalar().detail(), "the enum's name")).name();
-        Facts.Fact described = like(modelOf(type), type, name).with("typnamespace", Oids.PUBLIC_SCHEMA);
+        Facts.Fact described = like(modelOf(type), type, name)
+                .with(
+                        "typnamespace",
+                        EnumNamesakes.sourceOf(type).map(image::schemaOid).orElse(Oids.PUBLIC_SCHEMA));
         return type.isArray()
                 ? described
                 : described
@@ -118,7 +121,7 @@ final class Types {
 
     static Optional<Facts.Fact> find(Image image, long oid) {
         return Optional.ofNullable(BUILT_IN.get(oid))
-                .or(() -> Optional.ofNullable(enums(image).get(oid)).map(Types::describe));
+                .or(() -> Optional.ofNullable(enums(image).get(oid)).map(type -> describe(image, type)));
     }
 
     /** By its {@code typname}, or by the name that SQL has for it. */
@@ -129,7 +132,8 @@ final class Types {
                 .findAny()
                 .orElse(name.name());
         Stream<Facts.Fact> candidates = name.schema().equals(Catalog.PUBLIC)
-                ? enums(image).values().stream().map(Types::describe)
+                        || image.catalog.followed(name.schema()).isPresent()
+                ? enums(image).values().stream().map(type -> describe(image, type))
                 : Stream.ofNullable(BY_NAME.get(own));
         return candidates
                 .filter(type -> nameOf(image, type).equals(new QualifiedName(name.schema(), own)))

@@ -239,6 +239,24 @@ class PostgresTypesTest {
         }
     }
 
+    @Test
+    void twoSourcesEnumsOfOneNameAreListedEachWithItsOwnLabels() {
+        String schema = "CREATE TYPE twin AS ENUM (%s); CREATE TABLE t (id int PRIMARY KEY, s twin, many twin[])";
+        String listing = """
+                SELECT format_type(atttypid, atttypmod), array_agg(enumlabel ORDER BY enumsortorder)
+                FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_enum ON enumtypid IN (t.oid, typelem)
+                WHERE attrelid = '%s'::regclass GROUP BY 1""";
+        try (Following _ = Following.start("sold", Following.shared(0), schema.formatted("'new', 'paid'"));
+                Following trucks = Following.start("trucks", Following.shared(0), schema.formatted("'idle'"))) {
+            trucks.createView("trucks_v", "SELECT s FROM $.t");
+            assertThat(Following.run(listing.formatted("sold.t")))
+                    .containsExactly("twin[]|{new,paid}", "twin|{new,paid}");
+            assertThat(Following.run(listing.formatted("trucks.t")))
+                    .containsExactly("trucks.twin[]|{idle}", "trucks.twin|{idle}");
+            assertThat(Following.run(listing.formatted("trucks_v"))).containsExactly("trucks.twin|{idle}");
+        }
+    }
+
     private static void assertFeedFollowsItsFilter(Following source, Connection ours) throws SQLException {
         Following.rows(
                 ours,

@@ -1,0 +1,63 @@
+package io.freshet.gateway.catalog;
+
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail.Enumeration;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.PostgresSourceDef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * An enum's OID comes from its name, and the catalogs list it in {@code public}. If a later source has another of that name, they list
+ * that one in its source's schema, with an OID of its own.
+ */
+final class EnumNamesakes {
+    /** No schema of PostgreSQL's has it in its name, so no other enum's OID is made from the same text. */
+    private static final String MARK = "\0";
+
+    /** By the id of each of their labels, the sources of those that are listed apart. */
+    private final Map<Long, String> sources = new HashMap<>();
+
+    EnumNamesakes(Catalog catalog) {
+        Map<Integer, Enumeration> firsts = new HashMap<>();
+        for (PostgresSourceDef source : catalog.followed()) {
+            catalog.tablesOf(source.name()).stream()
+                    .flatMap(table -> table.visibleColumns().stream())
+                    .map(column -> column.type().scalar())
+                    .forEach(type -> {
+                        if (type.detail() instanceof Enumeration own
+                                && !firsts.computeIfAbsent(type.oid(), _ -> own).equals(own)) {
+                            own.ids().forEach(id -> sources.put(id, source.name()));
+                        }
+                    });
+        }
+    }
+
+    /** The source in whose schema a type of {@link #listed} columns is, if it is not in {@code public}. */
+    static Optional<String> sourceOf(SqlType type) {
+        return type.scalar().detail() instanceof Enumeration own && own.schema().contains(MARK)
+                ? Optional.of(own.schema().substring(0, own.schema().indexOf(MARK)))
+                : Optional.empty();
+    }
+
+    /** The columns, with the types that the catalogs give them. */
+    List<ColumnDef> listed(List<ColumnDef> columns) {
+        return sources.isEmpty() ? columns : columns.stream().map(this::listed).toList();
+    }
+
+    private ColumnDef listed(ColumnDef column) {
+        if (!(column.type().scalar().detail() instanceof Enumeration own)) {
+            return column;
+        }
+        return own.ids().stream()
+                .filter(sources::containsKey)
+                .findFirst()
+                .map(id -> new Enumeration(sources.get(id) + MARK + own.schema(), own.name(), own.labels(), own.ids()))
+                .map(apart -> new ColumnDef(
+                        column.name(), column.type().withDetail(apart), column.notNull(), column.defaultValue()))
+                .orElse(column);
+    }
+}
