@@ -11,7 +11,8 @@
 - In the same database both go by oids.
 - In one that was taken back, columns and labels still go by names, but one is in doubt if its number has another name and its name another number. Migrations that ran again in another order look just like a renaming and an addition, and we had guessed the first.
 - In another database no table can be shown to be the same, since one may have been dropped and made again. So every grant lapses until `REATTACH`. A view would read such a table in any case, so it fails only if the original may be there under another name. `Lookalikes` says so if there is a table that we didn't know, or a second with the same columns. A dump keeps the order of columns and labels, which shows a swap of those.
-- `pg_upgrade` makes another database with the same oids. At a `RESYNC`, a table with its name and its oid is the same. A restore doesn't trust that: a small database's dump often gives a table that was made again its predecessor's oid.
+
+**A wrong guess.** `pg_upgrade` makes another database with the same oids, so at first a `RESYNC` took a table with its name and its oid for the same. But a dump makes tables in the order of their names, and any two loads give one name one oid. A model testing the fix showed it (`security/resync-onto-a-dump-passes-a-grant-to-a-namesake`). Nothing lasting in the catalog tells an upgrade from a load, so the exception went.
 
 **A bug of the first try.** A table with a new identity was found by the name in a view's text, and so were its columns. A view that had followed a renaming before the backup then read the old name's new owner. A test caught that. A table now takes over its namesake's columns, and references follow `Upstream.namesake`.
 
@@ -21,7 +22,7 @@
 
 **Test.** `EarlierIdentitiesTest`. Two of its cases had asserted the guesses, and now assert `55000`.
 
-**Cost.** After a move by dump, or if the source's role may not call `pg_control_system()`, an operator runs `REATTACH`. The views of such a `RESYNC` are filled again. A `RESYNC` reads a little of the server's log.
+**Cost.** After a move by dump or a `pg_upgrade`, or if the source's role may not call `pg_control_system()`, an operator runs `REATTACH`. The views of such a `RESYNC` are filled again. A `RESYNC` reads a little of the server's log.
 
 ## What can't be fixed
 

@@ -84,25 +84,9 @@ public final class Schema {
         return schema;
     }
 
-    /** For a log that has no ledger. The catalog's tables say whether this is still the database that they came from. */
+    /** For a log that has no ledger, or a RESYNC. The known tables say whether this is still the database that they came from. */
     static Schema byCatalog(
             PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
-        return recognizing(source, known, naming, layout, past, false);
-    }
-
-    /** For whichever server an operator has accepted. It may have been upgraded, which makes it another database with the same oids. */
-    static Schema afterResync(
-            PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
-        return recognizing(source, known, naming, layout, past, true);
-    }
-
-    private static Schema recognizing(
-            PostgresSourceDef source,
-            List<TableDef> known,
-            TableNames naming,
-            Layout layout,
-            Past past,
-            boolean mayBeUpgraded) {
         Layout.Birth any =
                 layout.tables().isEmpty() ? null : layout.tables().getFirst().birth();
         Upstream.Original first = known.isEmpty() ? null : known.getFirst().original();
@@ -111,7 +95,7 @@ public final class Schema {
                     .doubting(new LostSchemas(source, known, layout).renamedColumns());
         }
         if (any == null || first == null || !first.database().equals(any.database())) {
-            return elsewhere(source, known, naming, layout, mayBeUpgraded);
+            return elsewhere(source, known, naming, layout);
         }
         Schema schema = new Schema(source, known, naming, past == Past.ERASED ? newId() : first.salt());
         Map<Long, Long> births = layout.tables().stream()
@@ -137,20 +121,14 @@ public final class Schema {
      * For another database, where no table can be shown to be the one that had its name. So each gets a new identity, and has no grant
      * until it is reattached. Views go by the names, unless those are in doubt.
      */
-    private static Schema elsewhere(
-            PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, boolean mayBeUpgraded) {
+    private static Schema elsewhere(PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
         Schema schema = new Schema(source, known, naming.withoutOids(), newId());
         Lookalikes present = new Lookalikes(known, layout, schema.naming.giveTo(layout));
         for (TableDef table : known) {
-            Optional<Layout.Table> namesake = present.namesakeOf(table);
-            namesake.ifPresent(now -> schema.doubting(present.movedIn(table, now)));
+            present.namesakeOf(table).ifPresent(now -> schema.doubting(present.movedIn(table, now)));
             schema.byName.put(table.name(), table);
-            if (!mayBeUpgraded
-                    || namesake.filter(now -> naming.gave(table.name(), now.oid()))
-                            .isEmpty()) {
-                schema.foreign.add(table.id());
-                schema.doubting(Stream.of(table.relation()).filter(_ -> present.mayBeRenamed(table)));
-            }
+            schema.foreign.add(table.id());
+            schema.doubting(Stream.of(table.relation()).filter(_ -> present.mayBeRenamed(table)));
         }
         return schema;
     }

@@ -107,7 +107,7 @@ final class Snapshot {
         Schema schema = last.isEmpty()
                 ? Schema.byCatalog(source, catalog.tablesOf(source.name()), naming, layout, past)
                 : isResync()
-                        ? Schema.afterResync(source, last.get().definitions(), naming, layout, past)
+                        ? Schema.byCatalog(source, last.get().definitions(), naming, layout, past)
                         : Schema.byIdentity(source, last.get(), naming);
         if (before == null) {
             schema = schema.restored(catalog.tablesOf(source.name()));

@@ -122,10 +122,6 @@ record TableNames(List<Claim> claims) {
                 .toList());
     }
 
-    boolean gave(String name, long oid) {
-        return claims.stream().anyMatch(claim -> claim.name().equals(name) && claim.oid() == oid);
-    }
-
     /** The names that can pass only to a table that is called the same on the server. */
     Set<String> claimed() {
         return claims.stream()

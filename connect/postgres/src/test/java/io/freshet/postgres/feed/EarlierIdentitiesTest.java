@@ -233,7 +233,7 @@ class EarlierIdentitiesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"one, 10, old k; t k, old, old", "two, 10, t k; u k, t, t", "two, 20, t k, t,"})
+    @CsvSource({"one, 10, old k; t k, old, old", "two, 10, t k; u k, fails,", "two, 10, t k, t,", "two, 20, t k, t,"})
     void aResyncKeepsGrantsOnlyWithTablesThatItRecognizes(
             String database, long firstOid, String tables, String read, @Nullable String granted) {
         restore(in("one", 10, "t k"));
@@ -242,7 +242,7 @@ class EarlierIdentitiesTest {
 
         Layout layout = layoutOf(in(database, firstOid, tables));
         follow(
-                Schema.afterResync(
+                Schema.byCatalog(
                         SOURCE, catalog.tablesOf("s"), TableNames.of(catalog, SOURCE, layout), layout, Past.KEPT),
                 layout);
 
