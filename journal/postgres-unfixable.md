@@ -31,4 +31,8 @@ That is just how a server looks whose slot was invalidated by `max_slot_wal_keep
 
 ## A partition with its own identity, published through its root
 
-If a table has no key and `publish_via_partition_root` is on, a change names the root. A partition whose identity is an index sends only those columns of the old row, and the row is stored under a digest of all its columns. The stream says which partition it was only with that one's first change. To follow it, the copy would need a second key for some of its rows, and two partitions' keys need not differ. That was not built. The table's views fail with `55000`, and the message says to set `REPLICA IDENTITY FULL`.
+If a table has no key, not even [one that its partitions keep](bugs/new-partition-with-an-identity-index-fails-the-views.md), and `publish_via_partition_root` is on, a change names the root. A partition whose identity is an index sends only those columns of the old row, and the row is stored under a digest of all its columns. The stream says which partition it was only with that one's first change. To follow it, the copy would need a second key for some of its rows, and two partitions' keys need not differ. That was not built. The table's views fail with `55000`, and the message says to set `REPLICA IDENTITY FULL`.
+
+## An election during a server's shutdown
+
+A server that is shutting down takes no new connection. If the capture leader fails then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot. To confirm them before they are logged would [cost a snapshot at every restart](bugs/slot-makes-pg-upgrade-fail.md). Starting the server and stopping it again mends it.

@@ -29,6 +29,7 @@ final class Description {
     /** The first version that can publish generated columns, and that minds if a replica identity's are not. */
     private static final int KNOWS_GENERATED = 18;
 
+    private final Session session;
     private final String name;
     private final Header header;
     private final @Nullable String database;
@@ -43,6 +44,7 @@ final class Description {
 
     Description(Session session, String publication) throws SQLException {
         CatalogRows catalog = new CatalogRows(session);
+        this.session = session;
         this.name = Session.identifier(publication);
         this.header = catalog.header(publication);
         this.database = catalog.database();
@@ -105,13 +107,22 @@ final class Description {
             omissions.add("table " + row.sqlName() + " has no column that is published");
             return Optional.empty();
         }
-        List<String> key = keyOf(row, leaves, followed);
+        List<String> declared = keyOf(row, leaves, followed);
+        boolean namesLeaves =
+                leaves.stream().allMatch(leaf -> families.senderOf(leaf).equals(leaf));
+        Optional<SharedKey> shared =
+                declared.isEmpty() && !namesLeaves ? sharedKeyOf(table, leaves, followed) : Optional.empty();
+        List<String> key = shared.map(SharedKey::columns).orElse(declared);
         Map<Long, List<String>> ownKeys = new HashMap<>();
-        if (table.isPartitioned()
-                && key.isEmpty()
-                && leaves.stream().allMatch(leaf -> families.senderOf(leaf).equals(leaf))) {
+        if (table.isPartitioned() && key.isEmpty() && namesLeaves) {
             leaves.forEach(leaf -> ownKeys.put(leaf.oid(), keyOf(rowOf(leaf), List.of(leaf), followed)));
             ownKeys.values().removeIf(List::isEmpty);
+        }
+        Map<Long, Long> indexes = new HashMap<>(shared.map(SharedKey::indexes).orElse(Map.of()));
+        for (Node leaf : leaves) {
+            if (!declared.isEmpty() || ownKeys.containsKey(leaf.oid())) {
+                indexes.put(leaf.oid(), (declared.isEmpty() ? rowOf(leaf) : row).keyIndex());
+            }
         }
         List<String> objections = objectionsTo(row, leaves, leaf -> !key.isEmpty() || ownKeys.containsKey(leaf.oid()));
         problems.addAll(objections);
@@ -128,7 +139,7 @@ final class Description {
                         followed,
                         key,
                         leaves.stream()
-                                .map(leaf -> leafOf(leaf, ownKeys.get(leaf.oid()), key.isEmpty() ? null : row))
+                                .map(leaf -> leafOf(leaf, ownKeys.get(leaf.oid()), indexes.get(leaf.oid())))
                                 .toList(),
                         senders,
                         families.heirsOf(table).stream()
@@ -146,9 +157,28 @@ final class Description {
         return published && !primary.isEmpty() && !Set.copyOf(primary).equals(Set.copyOf(key)) ? primary : null;
     }
 
-    /** @param keyed its table, if that has a key */
-    private Layout.Leaf leafOf(Node leaf, @Nullable List<String> ownKey, @Nullable TableRow keyed) {
-        TableRow indexed = ownKey == null ? keyed : rowOf(leaf);
+    /** Changes that come under the table's name don't say which partition they are to, so one's own key must do for all. */
+    private Optional<SharedKey> sharedKeyOf(Node table, List<Node> leaves, List<Layout.Column> followed)
+            throws SQLException {
+        List<Set<String>> logged = leaves.stream()
+                .map(this::rowOf)
+                .filter(leaf -> !leaf.logsWholeRows() && !leaf.logsNothing())
+                .map(leaf -> Set.copyOf(leaf.key()))
+                .distinct()
+                .toList();
+        List<String> names = followed.stream().map(Layout.Column::name).toList();
+        if (logged.size() != 1 || !names.containsAll(logged.getFirst())) {
+            return Optional.empty();
+        }
+        return SharedKey.of(
+                session,
+                names.stream().filter(logged.getFirst()::contains).toList(),
+                table.oid(),
+                families.tree(table).map(Node::oid).toList(),
+                leaves.stream().map(Node::oid).toList());
+    }
+
+    private Layout.Leaf leafOf(Node leaf, @Nullable List<String> ownKey, @Nullable Long keyIndex) {
         Entry entry = families.entryOf(families.senderOf(leaf));
         return new Layout.Leaf(
                 leaf.oid(),
@@ -156,7 +186,7 @@ final class Description {
                 entry != null && entry.hasFilter() ? entry.oid() : 0,
                 rowOf(leaf).storage(),
                 ownKey,
-                indexed == null || ClusterVersion.spoken() < 6 ? null : indexed.keyIndex());
+                ClusterVersion.spoken() < 6 ? null : keyIndex);
     }
 
     private List<String> fieldsOf(Node sender) {

@@ -232,6 +232,26 @@ class PostgresEvidenceTest {
     }
 
     @Test
+    void aKeyThatEveryPartitionKeepsServesThroughTheRoot() {
+        try (Following source = Following.start(
+                "sharing",
+                Following.shared(2),
+                "ALTER PUBLICATION freshet SET (publish_via_partition_root)",
+                "CREATE TABLE t (id int NOT NULL, day int NOT NULL, n int) PARTITION BY LIST (day)",
+                "CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); ALTER TABLE t1 REPLICA IDENTITY FULL",
+                "CREATE UNIQUE INDEX key1 ON t1 (day, id) INCLUDE (n); INSERT INTO t VALUES (1, 1, 0), (2, 1, 0)")) {
+            source.createView("sharing_v", ALL);
+            source.assertSame("sharing_v", ALL);
+            source.write(
+                    "CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (id, day)) FOR VALUES IN (2)",
+                    "INSERT INTO t VALUES (1, 2, 0), (3, 2, 0)");
+            source.assertSame("sharing_v", ALL);
+            source.write("UPDATE t SET n = 1", "UPDATE t SET id = -id, day = 3 - day", "DELETE FROM t WHERE id = -1");
+            source.assertSame("sharing_v", ALL);
+        }
+    }
+
+    @Test
     void aChildThatRejoinsItsParentIsReadByItsPresentColumns() {
         try (Following source = Following.start(
                 "rejoined",
