@@ -8,4 +8,6 @@
 
 **Test.** `PostgresSourcesTest.aServerThatOnlyGetsAnotherAddressKeepsItsSlot`. Without the fix it failed, as its session had been ended. No script ran it on a cluster.
 
-**Cost.** One more connection to each server when an address is left out, and one more wait for each that doesn't answer. If the new address falls silent just after the statement has checked it, the slot is still dropped.
+**Cost.** One more connection to each server when an address is left out, and one more wait for each that doesn't answer.
+
+**Later.** If the new address fell silent just after the statement had checked it, the slot was still dropped. The check now notes when each server was started. `aNewAddressThatFallsSilentOnceItIsCheckedCostsNoSlot` has it.

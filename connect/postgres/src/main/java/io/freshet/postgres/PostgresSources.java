@@ -70,26 +70,26 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public Outcome move(PostgresSourceDef source, String primary, List<String> standbys) {
+    public Move move(PostgresSourceDef source, String primary, List<String> standbys) {
         PostgresSourceDef moved = source.on(servers(primary, standbys));
         try (Sessions sessions = new Sessions(config)) {
-            return new Outcome(
-                    List.of(new CatalogChange.AlterSource(moved)),
-                    Prerequisites.check(sessions, moved, false).notices());
+            Prerequisites.Passed passed = Prerequisites.check(sessions, moved, false);
+            return new Move(
+                    new Outcome(List.of(new CatalogChange.AlterSource(moved)), passed.notices()),
+                    after -> leave(source, after, passed.runs()));
         }
     }
 
-    @Override
-    public List<String> leave(PostgresSourceDef before, PostgresSourceDef after) {
+    /** @param checked when each of the new servers had been started, as it was checked */
+    List<String> leave(PostgresSourceDef before, PostgresSourceDef after, List<Long> checked) {
         List<String> kept =
                 after.servers().stream().map(PostgresSourceDef.Server::toString).toList();
         List<PostgresSourceDef.Server> gone = new ArrayList<>(before.servers());
         gone.removeIf(server -> kept.contains(server.toString()));
+        // A server may have stayed under another address, which need not answer now, and may have been started again.
         if (!gone.isEmpty()) {
-            // A server may have stayed under another address.
-            List<Long> runs = after.servers().stream()
-                    .flatMap(server -> runOf(server).stream())
-                    .toList();
+            List<Long> runs = new ArrayList<>(checked);
+            after.servers().forEach(server -> runOf(server).ifPresent(runs::add));
             gone.removeIf(server -> runOf(server).filter(runs::contains).isPresent());
         }
         return clean(before, gone, false);

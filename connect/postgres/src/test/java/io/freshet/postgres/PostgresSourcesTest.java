@@ -3,6 +3,7 @@ package io.freshet.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.connect.api.SourceAdmin;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Session;
@@ -29,11 +30,36 @@ class PostgresSourcesTest {
             Session session = leader.open(server, Duration.ZERO);
             PostgresSources sources = new PostgresSources(config);
 
-            assertThat(sources.leave(source, source)).isEmpty();
+            assertThat(sources.leave(source, source, List.of())).isEmpty();
             assertThat(session.startedAt()).isPositive();
 
-            assertThat(sources.leave(source, source.on(List.of()))).isEmpty();
+            assertThat(sources.leave(source, source.on(List.of()), List.of())).isEmpty();
             assertThatThrownBy(() -> session.execute("SELECT pg_sleep(5)")).isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void aNewAddressThatFallsSilentOnceItIsCheckedCostsNoSlot() throws SQLException {
+        try (PostgresServer postgres = PostgresServer.start("wal_level = logical");
+                Sessions sessions = new Sessions(config)) {
+            String url = postgres.url("postgres");
+            PostgresSourceDef.Server server = Urls.parse("primary", url, config);
+            PostgresSourceDef source = new PostgresSourceDef(79, "s", List.of(server), "p", 0, 0);
+            Session session = sessions.open(server, Duration.ZERO);
+            Slot slot = Slot.of(source, config);
+            session.execute("CREATE TABLE public.t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES");
+            session.execute("SELECT pg_create_physical_replication_slot('" + slot.name() + "')");
+            String relayed;
+            SourceAdmin.Move move;
+            try (Relay relay = new Relay(postgres.port())) {
+                relayed = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
+                move = new PostgresSources(config).move(source, relayed, List.of());
+            }
+
+            assertThat(move.leave().apply(source.on(List.of(Urls.parse("primary", relayed, config)))))
+                    .isEmpty();
+
+            assertThat(slot.state(session)).isPresent();
         }
     }
 
@@ -50,7 +76,8 @@ class PostgresSourcesTest {
             Slot slot = Slot.of(source, config);
             session.execute("SELECT pg_create_physical_replication_slot('" + slot.name() + "')");
 
-            new PostgresSources(config).leave(source, source.on(List.of(Urls.parse("primary", relayed, config))));
+            new PostgresSources(config)
+                    .leave(source, source.on(List.of(Urls.parse("primary", relayed, config))), List.of());
 
             assertThat(slot.state(session)).isPresent();
         }

@@ -5,6 +5,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of upstream, as a gateway's statements need it. Every method blocks, and refuses with a {@link SqlException}. */
@@ -12,14 +13,14 @@ public interface SourceAdmin {
     /** What the catalog is to do, and what the user is to be told. */
     record Outcome(List<CatalogChange> changes, List<String> notices) {}
 
+    /** Given the source as it has become, {@code leave} cleans up the servers that it has left, and says what could not be. */
+    record Move(Outcome outcome, Function<PostgresSourceDef, List<String>> leave) {}
+
     /** Checks the servers, and describes the publication's tables. It changes nothing on them. */
     Outcome create(long id, String name, String primary, List<String> standbys, String publication);
 
     /** Checks other servers for the source. */
-    Outcome move(PostgresSourceDef source, String primary, List<String> standbys);
-
-    /** Cleans up the servers that the source has left, and says what could not be. */
-    List<String> leave(PostgresSourceDef before, PostgresSourceDef after);
+    Move move(PostgresSourceDef source, String primary, List<String> standbys);
 
     /** Takes away what a dropped source has left upstream, and says what could not be. */
     List<String> remove(PostgresSourceDef source);

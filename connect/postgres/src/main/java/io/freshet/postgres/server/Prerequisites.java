@@ -39,9 +39,14 @@ public final class Prerequisites {
     private final Set<String> problems = new LinkedHashSet<>();
     private final List<String> notices = new ArrayList<>();
     private final Set<String> databases = new HashSet<>();
+    private final List<Long> runs = new ArrayList<>();
 
-    /** The publication as the primary had it by this position, and what the user should know. */
-    public record Passed(Publication publication, long position, List<String> notices) {}
+    /**
+     * The publication as the primary had it by this position, and what the user should know.
+     *
+     * @param runs when each server was started
+     */
+    public record Passed(Publication publication, long position, List<String> notices, List<Long> runs) {}
 
     private Prerequisites(Sessions sessions, PostgresSourceDef source, boolean isNew) {
         this.sessions = sessions;
@@ -67,6 +72,7 @@ public final class Prerequisites {
             boolean isPrimary = i == 0;
             String label = (isPrimary ? "the primary " : "the standby ") + server;
             try (Session session = sessions.open(server, TIMEOUT)) {
+                runs.add(session.startedAt());
                 OptionalLong system = session.systemId();
                 boolean recent = session.one(FACTS, facts -> {
                     tryReplication(server, label, session, facts);
@@ -90,7 +96,7 @@ public final class Prerequisites {
                     "PostgreSQL is not ready to be source \"" + source.name() + "\":\n- "
                             + String.join("\n- ", problems));
         }
-        return new Passed(publication, position, notices);
+        return new Passed(publication, position, notices, runs);
     }
 
     /** Managed servers give the right to replicate in ways of their own, so only trying it tells. */

@@ -126,6 +126,27 @@ class HoldTest {
     }
 
     @Test
+    void installingAgainTakesBackAFunctionThatHasPassedToAThirdRole() throws Exception {
+        Hold hold = holdFor("passed_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE ROLE passed_source; CREATE ROLE passed_owner; CREATE ROLE passed_third;
+                    GRANT CREATE ON DATABASE %s TO passed_owner; CREATE PUBLICATION p;
+                    SET ROLE passed_owner""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
+            hold.install(session, Publication.describe(session, "p").layout());
+            session.execute("RESET ROLE; CREATE TABLE t (id int PRIMARY KEY); ALTER PUBLICATION p ADD TABLE t");
+            Layout layout = Publication.describe(session, "p").layout();
+            hold.install(session, layout);
+            String function = session.one("SELECT tgfoid::regproc FROM pg_trigger", row -> row.getString(1));
+            session.execute("ALTER FUNCTION " + function + " OWNER TO passed_third");
+
+            hold.install(session, layout);
+
+            assertThat(writeLocksTheGate(session, hold)).isTrue();
+        }
+    }
+
+    @Test
     void anInstallationThatIsRefusedLeavesNothing() throws Exception {
         Hold hold = holdFor("refused_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {

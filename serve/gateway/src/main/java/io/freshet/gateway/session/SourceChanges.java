@@ -44,12 +44,12 @@ final class SourceChanges {
                         .thenCompose(outcome -> commit(job, bound, outcome));
             case SourceStatement.Move(SourceStatement.Servers urls) ->
                 job.offload(() -> servers.move(source.get(), urls.primary(), urls.standbys()))
-                        .thenCompose(outcome -> commit(job, bound, outcome))
-                        .thenCompose(after -> tidy(
-                                job,
-                                () -> after.followed(statement.name())
-                                        .map(moved -> servers.leave(source.get(), moved))
-                                        .orElse(List.of())));
+                        .thenCompose(move -> commit(job, bound, move.outcome())
+                                .thenCompose(after -> tidy(
+                                        job,
+                                        () -> after.followed(statement.name())
+                                                .map(move.leave())
+                                                .orElse(List.of()))));
             case SourceStatement.Resync _ ->
                 commit(
                         job,
