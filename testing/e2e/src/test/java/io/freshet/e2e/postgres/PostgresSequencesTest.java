@@ -72,11 +72,11 @@ class PostgresSequencesTest {
         try (ExecutorService lanes = Executors.newCachedThreadPool()) {
             for (int lane = Integer.getInteger("sequences.lanes", 3); lane > 0; lane--) {
                 lanes.execute(() -> {
-                    try (PostgresCluster servers = new PostgresCluster("logical_decoding_work_mem = 64kB")) {
+                    try {
                         for (long round = rounds.getAndIncrement();
                                 round < end && failures.isEmpty();
                                 round = rounds.getAndIncrement()) {
-                            play(round, servers);
+                            play(round);
                         }
                     } catch (InterruptedException | RuntimeException | AssertionError e) {
                         failures.add(e);
@@ -90,11 +90,12 @@ class PostgresSequencesTest {
         assertThat(tally).containsKeys("(views equal)", "(frontiers equal)", "(views rightly failed)");
     }
 
-    private void play(long round, PostgresCluster servers) throws InterruptedException {
+    private void play(long round) throws InterruptedException {
         Setup setup = SETUPS.get((int) (round % SETUPS.size()));
         SplittableRandom random = new SplittableRandom(-round - 1);
         Map<Long, RandomSequence> sequences = new ConcurrentSkipListMap<>();
-        try (Following source = follow("round" + round, servers, setup)) {
+        try (PostgresCluster servers = new PostgresCluster("logical_decoding_work_mem = 64kB");
+                Following source = follow("round" + round, servers, setup)) {
             LongStream.range(round * IN_A_ROUND, (round + 1) * IN_A_ROUND)
                     .forEach(seed -> sequences.put(seed, start(seed, source, setup)));
             each(sequences, RandomSequence::createViews);
@@ -118,10 +119,33 @@ class PostgresSequencesTest {
             each(sequences, RandomSequence::compare);
             each(sequences, RandomSequence::changeKeys);
             each(sequences, RandomSequence::compare);
+            if (!setup.onPrimary()) {
+                aroundAPromotion(source, random, () -> each(sequences, RandomSequence::change));
+                each(sequences, RandomSequence::compare);
+            }
             each(sequences, RandomSequence::close);
             tally.merge("(sequences passed)", sequences.size(), Integer::sum);
         }
-        servers.primary().execute("postgres", "DROP DATABASE round" + round + " WITH (FORCE)");
+    }
+
+    /** Makes changes just before a promotion that loses no commit, or just after. */
+    private void aroundAPromotion(Following source, SplittableRandom random, Runnable changes) {
+        if (random.nextBoolean()) {
+            source.servers.cut();
+        }
+        boolean changesComeFirst = random.nextBoolean();
+        if (changesComeFirst) {
+            changes.run();
+        }
+        source.awaitStandby();
+        source.primary.stop("immediate");
+        source.primary = source.servers.standby();
+        source.primary.promote();
+        if (!changesComeFirst) {
+            changes.run();
+        }
+        source.servers.heal();
+        tally.merge("(promotions)", 1, Integer::sum);
     }
 
     private static Following follow(String name, PostgresCluster servers, Setup setup) {

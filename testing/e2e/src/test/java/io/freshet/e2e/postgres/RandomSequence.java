@@ -30,6 +30,9 @@ final class RandomSequence implements AutoCloseable {
 
     private final long seed;
     private final SplittableRandom random;
+    /** Of the writes to a table that has a row filter, if the publication can have one. */
+    private final @Nullable SplittableRandom sifting;
+
     private final Following source;
     private final String prefix;
     private final RandomTable subject;
@@ -57,6 +60,7 @@ final class RandomSequence implements AutoCloseable {
             throws SQLException {
         this.seed = seed;
         this.random = new SplittableRandom(seed);
+        this.sifting = scope == RandomTable.Scope.TABLES ? new SplittableRandom(~seed) : null;
         this.source = source;
         this.prefix = "s" + seed + "_";
         this.subject = new RandomTable(random, prefix, scope);
@@ -71,6 +75,12 @@ final class RandomSequence implements AutoCloseable {
                 "CREATE TABLE %1$s (id int PRIMARY KEY, note text); INSERT INTO %1$s SELECT i, 'n' || i FROM generate_series(0, 30) i"
                         .formatted(other()));
         statements.addAll(subject.publish(other()));
+        if (sifting != null) {
+            statements.add("""
+                    CREATE TABLE %1$sf (id int PRIMARY KEY, body text STORAGE EXTERNAL);
+                    INSERT INTO %1$sf SELECT i * (i %% 2 * 2 - 1), repeat(i::text, 3000) FROM generate_series(1, 12) i;
+                    ALTER PUBLICATION freshet ADD TABLE %1$sf WHERE (id > 0)""".formatted(prefix));
+        }
         assertThat(run(String.join("; ", statements))).as(script.toString()).isTrue();
         this.table = UpstreamTable.find(upstream, 0, prefix + "t").orElseThrow();
         run(subject.insert(table, table.name(), 0, 20));
@@ -84,6 +94,9 @@ final class RandomSequence implements AutoCloseable {
             define("CREATE", views.get(i).name, views.get(i).query(source.name, other()));
         }
         define("CREATE", prefix + "top", above(views.getFirst().name));
+        if (sifting != null) {
+            define("CREATE", prefix + "sifted", "SELECT id, md5(body) FROM " + source.name + "." + prefix + "f");
+        }
         watchDigest();
         if (subject.hasMembers()) {
             define(
@@ -126,6 +139,11 @@ final class RandomSequence implements AutoCloseable {
             LockSupport.parkNanos(random.nextInt(3) == 0 ? random.nextLong(POLL.toNanos()) : 0);
         }
         run("UPDATE " + other() + " SET note = note || '.' WHERE id = " + random.nextInt(30));
+        for (int left = 3; sifting != null && left > 0; left--) {
+            run("UPDATE %sf SET %s WHERE abs(id) %% 3 = %d"
+                    .formatted(
+                            prefix, sifting.nextInt(3) == 0 ? "body = body || '.'" : "id = -id", sifting.nextInt(3)));
+        }
         tally.merge(accepted ? step.kind() : "(partly refused)", 1, Integer::sum);
         if (step.reusesName() || !isPublished()) {
             undo = step.undo();
@@ -156,6 +174,9 @@ final class RandomSequence implements AutoCloseable {
         }
         compareEveryFrontier(frontier);
         check(prefix + "calm", Optional.of("SELECT * FROM " + other()));
+        if (sifting != null) {
+            check(prefix + "sifted", Optional.of("SELECT id, md5(body) FROM " + prefix + "f WHERE id > 0"));
+        }
         for (RandomView view : List.copyOf(views)) {
             Optional<String> query = view.upstreamQuery(upstream, other());
             boolean answers = check(view.name, query);
@@ -226,7 +247,7 @@ final class RandomSequence implements AutoCloseable {
             reconnect();
             Following.rows(
                     freshet,
-                    "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$sdigest, %1$smissed, %1$sv0, %1$sv1 CASCADE"
+                    "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$sdigest, %1$smissed, %1$ssifted, %1$sv0, %1$sv1 CASCADE"
                             .formatted(prefix));
             for (String name : Following.rows(
                     upstream,
