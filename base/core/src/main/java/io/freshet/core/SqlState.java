@@ -1,5 +1,6 @@
 package io.freshet.core;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.Arrays;
 import java.util.Map;
@@ -131,6 +132,9 @@ public enum SqlState {
     INVALID_SCHEMA_NAME("3F000"),
     @Tag(51)
     SERIALIZATION_FAILURE("40001"),
+    @Since(6)
+    @Tag(240)
+    DEADLOCK_DETECTED("40P01"),
     @Tag(52)
     STATEMENT_COMPLETION_UNKNOWN("40003"),
     @Tag(53)

@@ -60,6 +60,15 @@ public final class HostedCalls {
                 part -> part instanceof Expr.Call call && call.name().equals(NAME));
     }
 
+    /** Whether it calls one of the session's functions. Those go by their names, and the catalog's by their signatures. */
+    public static boolean mayActIn(Expr expression) {
+        return Exprs.anyMatch(
+                expression,
+                part -> part instanceof Expr.Call call
+                        && call.name().equals(NAME)
+                        && !functionOf(call).contains("("));
+    }
+
     static void define(Library library) {
         library.takingNulls(
                 NAME + "(int8, any...) text",

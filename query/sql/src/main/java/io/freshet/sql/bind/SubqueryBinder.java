@@ -8,9 +8,11 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.aggregate.AggregateSignature;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.ast.Query;
+import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
@@ -33,8 +35,14 @@ final class SubqueryBinder {
     }
 
     Expr exists(Query query) {
+        int earlierCalls = context.sessionCalls().size();
         Selection selection = new QueryBinder(context).bind(query, scope);
-        Expr exists = exists(selection.settle(context).forExistence(context), Exprs.TRUE);
+        Rel rows = selection.settle(context).forExistence(context);
+        // No call is made for the rows after the first.
+        boolean mayAct = context.sessionCalls().stream()
+                .skip(earlierCalls)
+                .anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND));
+        Expr exists = exists(mayAct ? firstOf(rows) : rows, Exprs.TRUE);
         if (!context.mayGroup(scope)) {
             return exists;
         }
@@ -133,7 +141,18 @@ final class SubqueryBinder {
         return context.subqueries.placeholder(new Subquery(Subquery.Kind.EXISTS, rows, condition, Exprs.TRUE));
     }
 
+    private static Rel firstOf(Rel rows) {
+        return rows.topK(List.of(), List.of(), 0, 1, null);
+    }
+
+    /** The value is computed for each outer row, unless it may act and is the same for all. */
     private Expr scalar(Rel rows, Expr value) {
+        if (HostedCalls.mayActIn(value)
+                && rows.free().isEmpty()
+                && Exprs.columns(value).stream().allMatch(rows.columnSet()::get)) {
+            Column once = context.ids.freshFor(value);
+            return scalar((rows.equals(Rel.UNIT) ? firstOf(rows) : rows).project(List.of(value), List.of(once)), once);
+        }
         return context.subqueries.placeholder(new Subquery(Subquery.Kind.SCALAR, rows, value, Exprs.TRUE));
     }
 

@@ -5,6 +5,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.plan.AggregateCall;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
@@ -59,9 +60,11 @@ final class Lowering {
         };
     }
 
-    /** Merges two projections when one of them only picks columns, so that no expression grows. */
+    /** Merges two projections when one of them only picks columns, so that no expression grows. A call that acts must not be lost by it. */
     private static Plan project(Plan input, List<Expr> outputs) {
-        if (input instanceof Plan.Project inner && (picksColumns(outputs) || picksColumns(inner.outputs()))) {
+        if (input instanceof Plan.Project inner
+                && (picksColumns(outputs) || picksColumns(inner.outputs()))
+                && inner.outputs().stream().noneMatch(HostedCalls::mayActIn)) {
             return new Plan.Project(inner.input(), Lists.map(outputs, e -> Exprs.substitute(e, inner.outputs())));
         }
         return new Plan.Project(input, outputs);

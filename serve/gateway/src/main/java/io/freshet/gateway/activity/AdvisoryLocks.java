@@ -103,6 +103,10 @@ public final class AdvisoryLocks {
                 .forEach(this::remove));
     }
 
+    CompletableFuture<Boolean> isHolder(int pid) {
+        return CompletableFuture.supplyAsync(() -> all().stream().anyMatch(claim -> claim.pid == pid), env);
+    }
+
     List<Claim> all() {
         return held.values().stream().flatMap(List::stream).map(Try::claim).toList();
     }

@@ -15,4 +15,8 @@ public record Answer(RowSource rows, @Nullable Moment moment, ScanSize size) {
     Answer(RowSource rows, @Nullable Moment moment) {
         this(rows, moment, ScanSize.UNKNOWN);
     }
+
+    Answer with(RowSource other) {
+        return new Answer(other, moment, size);
+    }
 }

@@ -106,7 +106,14 @@ public final class CompiledQuery {
 
     /** The same query, but no source or mirror gets a condition that reads one of these parameters, as it might look for its value. */
     public CompiledQuery testingHere(BitSet parameters) {
-        return like(select, parameters);
+        BitSet all = (BitSet) testedHere.clone();
+        all.or(parameters);
+        return like(select, all);
+    }
+
+    /** Whether some parameters get their values only as runs of the query show them to be needed. */
+    boolean isTriedOut() {
+        return !testedHere.isEmpty();
     }
 
     /** Another query over the same inputs. */

@@ -52,13 +52,19 @@ public final class QueryRunner {
         long start = cluster.env().nanoTime();
 
         return of(cluster.env(), job, query, bindings)
-                .thenCompose(runner -> new InputReader(cluster, job, scope, system, query, bindings, runner.wanted())
-                        .under(names)
-                        .open(runner.enough())
+                .thenCompose(runner -> runner.open(
+                                new InputReader(cluster, job, scope, system, query, bindings, runner.wanted())
+                                        .under(names))
                         .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
                             cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
                             return new Answer(rows, momentOf(inputs));
                         })));
+    }
+
+    private CompletableFuture<List<Answer>> open(InputReader reader) {
+        return query.isTriedOut()
+                ? KeptInputs.of(job).open(job, query, () -> reader.open(enough()))
+                : reader.open(enough());
     }
 
     private long count(Evaluator expression, long ifNull) {

@@ -9,6 +9,7 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.query.KeptInputs;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.CallUses;
@@ -84,6 +85,9 @@ final class SessionCalls {
         if (hasDemands && !(planned.prepared().statement() instanceof Bound.Select)) {
             throw SqlException.unsupported(
                     "a function of the session that acts, or takes a column, in any statement but a plain SELECT");
+        }
+        if (hasDemands) {
+            KeptInputs.of(job).expect(planned.compiled());
         }
         return Futures.repeat(() -> withheld.isEmpty() && !hasDemands
                         ? Futures.stop()

@@ -131,35 +131,25 @@ final class ActingCalls {
 
     /** The rows that pass a condition or may yet are put in order, and only those that the limit takes depend on it. */
     private Plan lazily(Plan plan, List<Integer> partition, List<SortKey> order, Expr offset, Expr limit) {
-        List<Expr> outputs = columnsOf(plan);
-        Plan below = plan;
-        while (below instanceof Plan.Project(Plan input, List<Expr> inner)) {
-            outputs =
-                    outputs.stream().map(each -> Exprs.substitute(each, inner)).toList();
-            below = input;
-        }
+        Hoisted hoisted = Hoisted.of(plan);
+        Plan input = hoisted.rows();
+        Expr acting = hoisted.condition();
+        List<Expr> outputs = hoisted.outputs();
         List<Expr> keys = Stream.concat(partition.stream(), order.stream().map(SortKey::column))
                 .map(outputs::get)
                 .toList();
-        if (!(below instanceof Plan.Filter(Plan input, Expr condition))
-                || !acts(condition)
+        if (!acts(acting)
                 || keys.stream().anyMatch(ActingCalls::acts)
                 || (limit instanceof Expr.Literal none && none.value().isNull())) {
             return plan;
         }
-        List<Expr> plain =
-                Exprs.conjuncts(condition).stream().filter(each -> !acts(each)).toList();
-        Expr acting = Exprs.and(
-                Exprs.conjuncts(condition).stream().filter(ActingCalls::acts).toList());
         int width = input.types().size();
         List<SortKey> ranking = new ArrayList<>();
         order.forEach(key -> ranking.add(
                 new SortKey(width + partition.size() + ranking.size(), key.descending(), key.nullsFirst())));
         Plan ranked = new Plan.Window(
                 new Plan.Project(
-                        new Plan.Filter(
-                                new Plan.Filter(input, Exprs.and(plain)),
-                                when(new Expr.IsNull(Exprs.errorOf(acting)), acting, Exprs.TRUE)),
+                        new Plan.Filter(input, when(new Expr.IsNull(Exprs.errorOf(acting)), acting, Exprs.TRUE)),
                         Stream.concat(columnsOf(input).stream(), keys.stream()).toList()),
                 IntStream.range(width, width + partition.size()).boxed().toList(),
                 ranking,
@@ -172,7 +162,7 @@ final class ActingCalls {
                 new Plan.Filter(ranked, when(resolver.operator(">", place, limit), Exprs.FALSE, acting)), outputs);
     }
 
-    private static boolean acts(Expr expr) {
+    static boolean acts(Expr expr) {
         return Exprs.anyMatch(expr, Demands::acts);
     }
 
@@ -193,7 +183,7 @@ final class ActingCalls {
         return new Expr.Column(place, plan.types().get(place));
     }
 
-    private static List<Expr> columnsOf(Plan plan) {
+    static List<Expr> columnsOf(Plan plan) {
         return IntStream.range(0, plan.types().size())
                 .mapToObj(place -> columnOf(plan, place))
                 .toList();

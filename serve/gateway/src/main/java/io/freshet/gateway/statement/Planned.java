@@ -37,11 +37,16 @@ public record Planned(
             Prepared prepared,
             Predicate<ViewDef> stored) {
         Bound.Select select = select(prepared.statement());
-        if (select != null
-                && prepared.sessionCalls().stream().anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND))) {
+        BitSet onDemand = new BitSet(0);
+        for (int call = 0; call < prepared.sessionCalls().size(); call++) {
+            onDemand.set(
+                    prepared.parameterTypes().size() + call,
+                    prepared.sessionCalls().get(call).name().equals(SessionCall.ON_DEMAND));
+        }
+        if (select != null && !onDemand.isEmpty()) {
             select = ActingCalls.in(select);
         }
-        return new Planned(
+        Planned planned = new Planned(
                 catalog,
                 zone,
                 literalZone,
@@ -51,6 +56,7 @@ public record Planned(
                         ? CompiledQuery.feeding(modify.write(), modify.rows(), catalog, stored)
                         : select == null ? null : new CompiledQuery(select, catalog, stored),
                 Needs.all(prepared));
+        return onDemand.isEmpty() ? planned : planned.testingHere(onDemand);
     }
 
     /** Whether its names mean the same under this search path. */

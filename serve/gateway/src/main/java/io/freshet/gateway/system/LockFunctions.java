@@ -1,10 +1,12 @@
 package io.freshet.gateway.system;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.activity.AdvisoryLocks;
+import io.freshet.gateway.activity.Deadlocks;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -19,6 +21,9 @@ import java.util.concurrent.TimeUnit;
 /** {@code pg_advisory_lock} and its like, with which migration tools keep out of each other's way. */
 final class LockFunctions {
     private static final Duration POLL = Duration.ofMillis(25);
+
+    /** A second's worth, which is PostgreSQL's {@code deadlock_timeout}. */
+    private static final int POLLS_TO_A_LOOK = 40;
 
     private LockFunctions() {}
 
@@ -92,6 +97,7 @@ final class LockFunctions {
         Env env = caller.cluster().env();
         long start = env.nanoTime();
         long patience = TimeUnit.MILLISECONDS.toNanos(caller.settings().millis(Setting.LOCK_TIMEOUT));
+        long[] polls = {0};
         CompletableFuture<Done> taken =
                 Futures.repeat(() -> tryTake(caller, job, claim).thenCompose(isTaken -> {
                     if (isTaken) {
@@ -101,8 +107,19 @@ final class LockFunctions {
                         throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
                     }
                     caller.activity().await(claim);
-                    return Futures.againAfter(job.sleep(POLL));
+                    return Futures.againAfter(
+                            ++polls[0] % POLLS_TO_A_LOOK == 0 ? failIfDeadlocked(caller, job) : job.sleep(POLL));
                 }));
         return Futures.andFinally(taken, () -> caller.activity().await(null)).thenApply(_ -> Datum.of(""));
+    }
+
+    private static CompletableFuture<?> failIfDeadlocked(Caller caller, Job job) {
+        return ClusterVersion.spoken() < 6
+                ? Futures.done()
+                : job.await(Deadlocks.judge(
+                                caller.directory(), caller.activity().pid()))
+                        .thenAccept(verdict -> verdict.ifPresent(error -> {
+                            throw error.toException();
+                        }));
     }
 }

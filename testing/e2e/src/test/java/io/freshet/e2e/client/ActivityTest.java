@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -59,6 +60,32 @@ class ActivityTest {
             assertThat(operator.value("SELECT pg_terminate_backend(" + pid + ")"))
                     .isEqualTo("f");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, ''", "3, ''", "2, _shared"})
+    void aDeadlockFailsOneStatementAndTheOthersGoOn(int sessions, String mode) throws Exception {
+        CyclicBarrier holding = new CyclicBarrier(sessions);
+        List<Callable<List<String>>> circle = IntStream.range(0, sessions)
+                .<Callable<List<String>>>mapToObj(place -> () -> {
+                    try (Client client = Client.of(1 + place % 2)) {
+                        client.run("SET lock_timeout = '30s'", "BEGIN");
+                        client.value("SELECT pg_advisory_xact_lock%s(4001, %d)".formatted(mode, place));
+                        holding.await();
+                        return client.outcome(
+                                "SELECT pg_advisory_xact_lock(4001, %d), 'taken'".formatted((place + 1) % sessions));
+                    }
+                })
+                .toList();
+        List<String> outcomes = new ArrayList<>();
+        for (Future<List<String>> outcome : threads.invokeAll(circle)) {
+            outcomes.addAll(outcome.get());
+        }
+        assertThat(outcomes)
+                .filteredOn(outcome -> !outcome.contains("taken"))
+                .singleElement()
+                .asString()
+                .contains("40P01");
     }
 
     @Test
@@ -166,6 +193,19 @@ class ActivityTest {
             SELECT k FROM $ WHERE pg_try_advisory_lock(#, k + 6) ORDER BY k DESC LIMIT 1; 8
             SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) ORDER BY k LIMIT 1 OFFSET 1; 1 2
             SELECT count(*) FROM (SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) ORDER BY k DESC LIMIT 1) job; 3
+            WITH s AS (SELECT k, pg_advisory_lock(#, k) FROM $ WHERE k = 1) SELECT k FROM s; 1
+            WITH s AS (SELECT k, pg_advisory_lock(#, k) FROM $ ORDER BY k LIMIT 2) SELECT k FROM s; 1 2
+            SELECT k FROM (SELECT k, pg_advisory_lock(#, k) FROM $ ORDER BY k) s; 1 2 2 3
+            SELECT k FROM (SELECT k, pg_advisory_lock(#, k) FROM $ ORDER BY k DESC) s LIMIT 1; 3
+            SELECT k FROM (SELECT k, pg_try_advisory_lock(#, k) AS got FROM $ ORDER BY k DESC) s WHERE got LIMIT 1; 3
+            SELECT k FROM $ WHERE NOT EXISTS (SELECT FROM (VALUES (1)) d (n) WHERE n = k) AND pg_try_advisory_lock(#, k) LIMIT 1; 2
+            SELECT k, (SELECT count(*) FROM $) FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 1; 1
+            SELECT EXISTS (SELECT FROM $ WHERE pg_try_advisory_lock(#, k)); 1
+            SELECT k FROM $ WHERE (SELECT pg_try_advisory_lock(#, 3)); 3
+            SELECT k, (SELECT pg_try_advisory_lock(#, 3)) FROM $; 3
+            SELECT k, (SELECT pg_try_advisory_lock(#, k) FROM $ WHERE k = 1) FROM $; 1
+            SELECT (SELECT pg_try_advisory_lock(#, k)) FROM $; 1 2 2 3
+            SELECT CASE WHEN k > 5 THEN (SELECT pg_try_advisory_lock(#, 3)) END FROM $; ''
             """)
     void aQueryTakesEachLockThatItsRowsCallForAndNoOther(String query, String held) throws Exception {
         String space = Integer.toString(query.hashCode());
@@ -181,6 +221,29 @@ class ActivityTest {
                 }
             }
             assertThat(String.join(" ", keys)).isEqualTo(held);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pg_advisory_lock", "pg_advisory_xact_lock"})
+    void aQueryKeepsItsRowsWhileItWaitsForTheirLocks(String lock) throws Exception {
+        String table = "orders.jobs_of_" + lock;
+        int space = lock.length() + 4100;
+        String locks = "SELECT string_agg(objid::text, ' ') FROM pg_locks WHERE classid = " + space;
+        try (Client one = Client.of(1);
+                Client rival = Client.of(2)) {
+            rival.run(
+                    "CREATE TABLE " + table + " (id int PRIMARY KEY)",
+                    "INSERT INTO " + table + " VALUES (1), (2)",
+                    "SELECT pg_advisory_lock(" + space + ", 2)");
+            Future<String> picked = threads.submit(
+                    () -> one.value("SELECT id FROM %s WHERE %s(%d, id)::text = '' ORDER BY id DESC LIMIT 1"
+                            .formatted(table, lock, space)));
+            await(rival, locks + " AND NOT granted", "2");
+            rival.run("INSERT INTO " + table + " VALUES (3)", "SELECT pg_advisory_unlock_all()");
+
+            assertThat(picked.get()).isEqualTo("2");
+            assertThat(rival.value(locks)).doesNotContain("3");
         }
     }
 
