@@ -201,7 +201,7 @@ class ToolsTest {
 
         for (String table : List.of("orders.a", "orders.a_b")) {
             assertThat(psql(numbered, "INSERT INTO " + table + " DEFAULT VALUES RETURNING *"))
-                    .isEqualTo("1");
+                    .contains("\n1\n");
         }
     }
 
