@@ -7,6 +7,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [The first version, and what changed since](first-version.md)
 - [Checks of the promises](promise-checks.md)
+- [What the fixes since 0.4.0 cost](cost-of-correctness.md)
 
 ## Moments and consistency
 
@@ -28,6 +29,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [DDL and rows in one transaction, and serial keys](migration-records.md)
 - [State on disk](storage.md)
 - [Generated codecs](generated-codecs.md)
+- [A replacement beside other changes](whole-transactions.md)
+- [Serial numbers as a row](serial-numbers.md)
 
 ## PostgreSQL sources and sinks
 
@@ -41,6 +44,9 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [The speed of a first copy](first-copy.md)
 - [The speed of PostgreSQL sources](postgres-speed.md)
 - [Sinks keep their state in their targets](sinks.md)
+- [What a follower of PostgreSQL can't know](postgres-unfixable.md)
+- [A sink goes by what its target holds now](sink-surveys.md)
+- [A table's sink keeps the keys that it wrote](sink-written-keys.md)
 
 ## SQL and expressions
 
@@ -53,6 +59,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Collations, and what a type carries](collations.md)
 - [Regular expressions](regular-expressions.md)
 - [JSON paths and shapes](json-paths-and-shapes.md)
+- [What a statement's calls do](effects.md)
+- [A boundary around plain views and functions](inlining.md)
 
 ## Definitions
 
@@ -61,6 +69,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A name passes to another view at one moment](renaming-at-one-moment.md)
 - [Plain views, functions and owners](plain-views-and-owners.md)
 - [The system catalogs are complete, and computed from one image](system-catalogs.md)
+- [Swaps for an identical view, without guessing](open-trades.md)
+- [Export from what the binder found](export.md)
 
 ## Plans and operators
 
@@ -105,6 +115,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Big work on loops that others depend on](held-loops.md)
 - [Limits that hold for many clients at once](limits.md)
 - [Watching 1,000 nodes from any gateway](console.md)
+- [What a subscriber had, besides a time](viewpoints.md)
 
 ## CPU and memory
 
@@ -129,6 +140,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A zone that is lost, and returns](lost-zone.md)
 - [A thousand workers](thousand-workers.md)
 - [A billion rows](billion-rows.md)
+- [Replaying the logs of earlier releases](replaying-earlier-logs.md)
 
 ## Testing
 

@@ -18,6 +18,26 @@ Names in capitals are [the checker's checks](../testing/checker/README.md#promis
 [trials](../testing/checker/TRIALS.md). A verdict names the latest commit at which any of its evidence was taken, and [the runs](#the-runs) say what ran at each.
 For an open bug, it may be a commit at which the script was listed as open and not run again.
 
+## Since 0.4.0
+
+These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../bugs/open.txt) names is broken.
+
+A model that had not written the code recorded two runs at `4070820b`, with 61,000 commits and 32 faults. The second had migrations, serial keys, writes from views and proxies, whose checks were not tried on planted faults.
+Its cores were saturated, so it judged no time limit. Neither run had a restore, a sink or a PostgreSQL source.
+
+| verdict | promises | evidence |
+| --- | --- | --- |
+| held | P1, P3, P4, P6, P9, P10, P12, P13, P22, P23, P25, P26, P27, P29, P30, P31, P32, P36, P45, P50, P51, P72, P81, P96, P97, P114, P115, P147, P163, P167, P190 | The two records. |
+| **broken** | P28 | Two writes behind a proxy landed late, after a cut and an election. |
+| **broken** | P24, P113 | One read-only block had a migration's view without its row. |
+| **broken** | P19, P89 | An upsert from a view conflicted with unrelated rows, and needed the controller. |
+| **broken** | P48 | A read of a replaced plain view waited while a source was away. |
+| **broken** | P104 | A subscriber of a swapped name got `42P01`. |
+| not checked | P11, P47 | The second record has 566 flags. Those that were sampled lie within the two late writes, and the rest were not looked at. |
+| not checked | P5 | One position had no row in `freshet.changes`. It was probably that of a new table whose DDL failed. |
+
+Those bugs have pages in [bugs/](bugs). No record has been made since their fixes.
+
 ## Durability and exactly once
 
 | | a record must show | verdict | evidence |
