@@ -26,4 +26,4 @@ With that and a premise that the twin has no dependents, a twin from an earlier 
 though its statement has no change that shows it, so no trade back came first.
 
 **Cost.** Trading back ends the name's subscriptions, later than the swap. A repointed dependent does that too, though it could in principle be told apart. Marks of 0.4.0 count for nothing.
-Until the cluster is at version 6, only materialized views without dependents trade. dbt itself was not run, only its statements.
+Until the cluster is at version 6, only materialized views without dependents trade. dbt itself was not run, since its PostgreSQL adapter is in no registry at hand. The tests' statements were checked against its macros.

@@ -160,7 +160,7 @@ public sealed interface Premise extends CatalogChange
         }
     }
 
-    /** The catalog has this property under the key, or with null none. */
+    /** The catalog has this property under the key, or with null none. It also holds once the property's object is gone. */
     @Tag(91)
     @Since(6)
     record HasProperty(CatalogEntry.Key key, @Nullable Property property) implements Premise {
@@ -170,7 +170,10 @@ public sealed interface Premise extends CatalogChange
 
         @Override
         public boolean holdsIn(Catalog catalog) {
-            return Objects.equals(catalog.properties.get(key), property);
+            Property found = catalog.properties.get(key);
+            // Those of an object that this very batch has dropped are removed only at its end.
+            return Objects.equals(found != null && found.belongsIn(catalog) ? found : null, property)
+                    || (property != null && !catalog.has(property.object()));
         }
 
         @Override

@@ -141,9 +141,9 @@ public sealed interface Property extends CatalogEntry {
     }
 
     /**
-     * A {@code CASCADE} would have dropped it in PostgreSQL, and no statement has named it since. See {@link Trades}.
+     * A {@code CASCADE} would have dropped it in PostgreSQL, and no statement has named it since. See {@link Sparing}.
      *
-     * @param twin 0. Before version 6 it named a view whose drop, of whatever kind, was taken for that cascade. Such marks count for nothing.
+     * @param twin 0, or before version 6 a view whose drop is taken for that cascade
      */
     @Tag(28)
     record Spared(long object, long twin) implements Property {

@@ -210,6 +210,13 @@ public final class Replacements {
                         .toList();
     }
 
+    /** Fails with 40001 while a committed transaction's views have yet to take on this edition of a plain view or function. */
+    public void requireSwitchedTo(long edition) {
+        if (committed().stream().anyMatch(view -> view.words().editions().contains(edition))) {
+            throw beingReplaced();
+        }
+    }
+
     /** Whether the rest of a transaction that replaces this definition has taken effect. */
     public boolean isLeftBehind(ViewDef view) {
         List<ViewDef> committed = committed();

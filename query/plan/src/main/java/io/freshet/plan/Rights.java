@@ -8,8 +8,10 @@ import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +75,6 @@ public final class Rights {
         }
     }
 
-    /** The same, for the owner of a plain view that has this need. */
-    public void checkInput(long owner, Need need) {
-        check(owner, new Need(need.privilege(), new Trades(catalog).statedInput(catalog.relationOf(need.object()))));
-    }
-
     private SqlException denied(long object, @Nullable String detail) {
         return new SqlError(
                         SqlState.INSUFFICIENT_PRIVILEGE,
@@ -119,20 +116,51 @@ public final class Rights {
     private Set<Long> withheld() {
         Set<Long> known = withheld;
         if (known == null) {
-            known = new HashSet<>();
-            for (ViewDef view : catalog.views()) {
-                long owner = ownerOf(view.relation());
-                if (!(catalog.roles().isSuperuser(owner)
-                                && view.words().editions().isEmpty())
-                        && !mayReadAll(owner, owner, view.words(), view.meanings(), new HashSet<>())) {
-                    known.add(view.relation());
-                }
-            }
-            // Whoever owns them, since they would pass its rows on.
-            known.addAll(Dependents.of(known, catalog));
+            known = findWithheld();
             withheld = known;
         }
         return known;
+    }
+
+    private Set<Long> findWithheld() {
+        Trades trades = new Trades(catalog);
+        Map<Long, Long> traded = new HashMap<>();
+        trades.telling().forEach(trade -> {
+            traded.put(trade.object(), trade.twin());
+            traded.put(trade.twin(), trade.object());
+        });
+        Set<Long> found = new HashSet<>();
+        if (!traded.isEmpty()) {
+            trades.asStated().rights().withheld().forEach(id -> found.add(traded.getOrDefault(id, id)));
+            return found;
+        }
+        for (ViewDef view : catalog.views()) {
+            long owner = ownerOf(view.relation());
+            if (!(catalog.roles().isSuperuser(owner) && view.words().editions().isEmpty())
+                    && !mayReadAll(owner, owner, view.words(), view.meanings(), new HashSet<>())) {
+                found.add(view.relation());
+            }
+        }
+        // Each statement checks a plain view's owner for itself, but a subscription is bound only once.
+        for (InlinedDef view : catalog.inlined()) {
+            if (!view.asInvoker()
+                    && !mayReadNamed(
+                            ownerOf(view.id()),
+                            view.query().wording(),
+                            view.query().references())) {
+                found.add(view.id());
+            }
+        }
+        // Whoever owns them, since they would pass its rows on.
+        found.addAll(Dependents.of(found, catalog));
+        return found;
+    }
+
+    private boolean mayReadNamed(long role, Wording wording, List<Reference> references) {
+        return references.stream()
+                .filter(input ->
+                        (wording.mentions().isEmpty() || wording.names(input)) && catalog.hasRelation(input.relation()))
+                .allMatch(input -> allows(role, Privilege.SELECT, input.relation()));
     }
 
     /**
@@ -141,11 +169,7 @@ public final class Rights {
      */
     private boolean mayReadAll(
             long caller, long role, Wording wording, List<Reference> references, Set<List<Long>> visited) {
-        return references.stream()
-                        .filter(input -> (wording.mentions().isEmpty() || wording.names(input))
-                                && catalog.hasRelation(input.relation()))
-                        .allMatch(input ->
-                                allows(role, Privilege.SELECT, new Trades(catalog).statedInput(input.relation())))
+        return mayReadNamed(role, wording, references)
                 && wording.inlined().flatMap(id -> catalog.inlined(id).stream()).allMatch(inner -> {
                     long reader = inner.asInvoker() ? caller : ownerOf(inner.id());
                     return !visited.add(List.of(inner.id(), reader))

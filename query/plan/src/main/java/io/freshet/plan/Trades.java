@@ -1,6 +1,7 @@
 package io.freshet.plan;
 
 import io.freshet.core.ClusterVersion;
+import io.freshet.plan.access.Need;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>Dropping the twin with {@code CASCADE} confirms the trade. PostgreSQL would have dropped those dependents, so they are
- *       {@link Property.Spared spared} until a statement names them.
+ *       {@link Sparing spared}.
  *   <li>Before any other statement replaces, drops or builds on either view, the two trade back.
  * </ul>
  */
@@ -28,17 +29,28 @@ public final class Trades {
         this.catalog = catalog;
     }
 
-    /** The catalog as its statements have it, with every open trade undone. It is for those who list dependencies. */
+    /** The catalog as its statements have it, with every open trade undone. It is for those who follow dependencies. */
     public Catalog asStated() {
-        List<CatalogChange> back = open().filter(this::hasDependents)
-                .flatMap(trade -> undo(trade).stream())
-                .toList();
+        List<CatalogChange> back =
+                telling().flatMap(trade -> undo(trade).stream()).toList();
         return back.isEmpty() ? catalog : catalog.apply(back);
     }
 
-    /** The view that those who read this one were told to read. Their owners need the right to that. */
-    long statedInput(long relation) {
+    /** The open trades whose two views have each other's ids {@link #asStated as stated}. */
+    Stream<Property.Traded> telling() {
+        return open().filter(this::hasDependents);
+    }
+
+    /** The view that a stored query which reads this one was told to read. Its owner and grants count for that query. */
+    public long statedInput(long relation) {
         return keeping(relation).map(Property.Traded::twin).orElse(relation);
+    }
+
+    /** The same, for what a stored query needs. */
+    public Need statedNeed(Need need) {
+        return keeping(catalog.relationOf(need.object()))
+                .map(trade -> new Need(need.privilege(), trade.twin()))
+                .orElse(need);
     }
 
     Optional<Property.Traded> keeping(long view) {
@@ -49,7 +61,10 @@ public final class Trades {
         return catalog.properties(Property.Traded.class);
     }
 
-    /** What must be done before a statement that defines something on the views which these premises name. */
+    /**
+     * What must be done before a statement that defines something, and names views in these premises. If there is anything, the
+     * statement is bound again after it.
+     */
     public List<CatalogChange> beforeBuilding(List<Premise> premises) {
         Set<Long> named = named(premises);
         return open().filter(trade -> named.contains(trade.object()) || named.contains(trade.twin()))
@@ -57,14 +72,8 @@ public final class Trades {
                 .toList();
     }
 
-    /** What must be done before a statement. If there is anything, the statement is bound again after it. */
-    public List<CatalogChange> before(List<Premise> premises, List<CatalogChange> changes) {
-        if (changes.stream().anyMatch(Trades::defines) || premises.stream().anyMatch(Trades::givesWay)) {
-            List<CatalogChange> back = beforeBuilding(premises);
-            if (!back.isEmpty()) {
-                return back;
-            }
-        }
+    /** The same, for a statement that drops views. */
+    public List<CatalogChange> beforeDropping(List<Premise> premises, List<CatalogChange> changes) {
         Set<Long> dropped = dropped(changes);
         return open().filter(trade -> dropped.contains(trade.object())
                         ? !dropped.contains(trade.twin())
@@ -73,63 +82,26 @@ public final class Trades {
                 .toList();
     }
 
-    /** What a statement spares, if nothing must be done {@link #before} it. */
-    public List<Long> sparedBy(List<CatalogChange> changes) {
-        Set<Long> dropped = dropped(changes);
-        return confirmedBy(dropped)
-                .flatMap(trade -> Dependents.withSinks(trade.object(), catalog).stream())
-                .filter(id -> !dropped.contains(id))
-                .distinct()
-                .toList();
-    }
-
-    /** What goes with a statement, if nothing must be done {@link #before} it. */
-    public List<CatalogChange> beside(List<Premise> premises, List<CatalogChange> changes) {
-        List<CatalogChange> more = new ArrayList<>();
+    /** Keeps a statement from committing beside a trade, or a trade back, of a view that it drops or replaces. */
+    public List<Premise> guards(List<Premise> premises, List<CatalogChange> changes) {
         if (ClusterVersion.spoken() < SINCE_VERSION) {
-            return more;
+            return List.of();
         }
         Set<Long> dropped = dropped(changes);
         Set<Long> named = named(premises);
-        confirmedBy(dropped).forEach(trade -> more.add(Premise.HasProperty.of(trade)));
-        // A trade that commits first leaves the name with this view, but it would then stand for the other.
-        Stream.concat(dropped.stream().sorted(), changes.stream().flatMap(Trades::redefined))
-                .filter(view -> named.contains(view) && keeping(view).isEmpty())
-                .forEach(view ->
-                        more.add(new Premise.HasProperty(new CatalogEntry.Key(CatalogEntry.Kind.TRADED, view), null)));
-        premises.stream()
-                .flatMap(premise -> premise.found().stream())
-                .distinct()
-                .filter(this::isMarked)
-                .forEach(id -> more.add(
-                        new CatalogChange.UnsetProperty(Property.Spared.of(id).key())));
-        sparedBy(changes).forEach(id -> more.add(new CatalogChange.SetProperty(Property.Spared.of(id))));
-        return more;
-    }
-
-    /**
-     * Whether PostgreSQL would have dropped a view and all that depends on it, so that whoever made that happen takes its name to be free.
-     *
-     * @return if so, the premises which say that
-     */
-    public Optional<List<Premise>> spared(long view) {
-        if (!isMarked(view)) {
-            return Optional.empty();
-        }
-        List<Long> reached = Stream.concat(Stream.of(view), Dependents.withSinks(view, catalog).stream())
+        return Stream.<Premise>concat(
+                        confirmedBy(dropped).map(Premise.HasProperty::of),
+                        Stream.concat(
+                                        dropped.stream().sorted(),
+                                        changes.stream().flatMap(Trades::redefined))
+                                .filter(view ->
+                                        named.contains(view) && keeping(view).isEmpty())
+                                .map(view -> new Premise.HasProperty(
+                                        new CatalogEntry.Key(CatalogEntry.Kind.TRADED, view), null)))
                 .toList();
-        return reached.stream().allMatch(this::isMarked)
-                ? Optional.of(reached.stream()
-                        .<Premise>map(id -> Premise.HasProperty.of(Property.Spared.of(id)))
-                        .toList())
-                : Optional.empty();
     }
 
-    private boolean isMarked(long object) {
-        return Property.Spared.of(object).equals(catalog.property(CatalogEntry.Kind.SPARED, object, ""));
-    }
-
-    private Stream<Property.Traded> confirmedBy(Set<Long> dropped) {
+    Stream<Property.Traded> confirmedBy(Set<Long> dropped) {
         return open().filter(trade -> dropped.contains(trade.twin()) && !dropped.contains(trade.object()));
     }
 
@@ -155,18 +127,8 @@ public final class Trades {
                 .collect(Collectors.toSet());
     }
 
-    private static boolean cascades(List<Premise> premises) {
+    static boolean cascades(List<Premise> premises) {
         return premises.contains(new Premise.KnowsDependents());
-    }
-
-    /** A spared view that is stated again stays, so its statement builds on its inputs with no change to show that. */
-    private static boolean givesWay(Premise premise) {
-        return premise instanceof Premise.HasProperty has && has.property() instanceof Property.Spared;
-    }
-
-    private static boolean defines(CatalogChange change) {
-        return change instanceof CatalogChange.CreateView
-                || redefined(change).findAny().isPresent();
     }
 
     private static Stream<Long> redefined(CatalogChange change) {
@@ -178,7 +140,7 @@ public final class Trades {
         };
     }
 
-    private static Set<Long> dropped(List<CatalogChange> changes) {
+    static Set<Long> dropped(List<CatalogChange> changes) {
         Set<Long> ids = new HashSet<>();
         for (CatalogChange change : changes) {
             switch (change) {

@@ -469,7 +469,7 @@ public record ViewDef(
                 || (hasTextOf(made)
                         && failure == null
                         && meanings().equals(made.meanings())
-                        && !made.words().mayFixTime());
+                        && !made.words().mayFixTime(sql));
     }
 
     private boolean hasTextOf(ViewDef other) {

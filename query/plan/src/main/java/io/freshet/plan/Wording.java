@@ -5,6 +5,7 @@ import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public record Wording(
         @Since(6) @Nullable Boolean fixesTime) {
     /** For a query of an earlier release, whose names without a schema are in {@code public}. */
     public static final Wording NONE = new Wording(List.of(), List.of(), false, null);
+
+    /** All that there is to go by before version 6. */
+    private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b(?!\\s*\\()");
 
     /**
      * A name between two offsets of the text.
@@ -47,8 +51,9 @@ public record Wording(
     }
 
     /** For a text that has just been bound: whether the same text meant another time when it was written before. */
-    public boolean mayFixTime() {
-        return fixesTime != null || ClusterVersion.spoken() < 6;
+    public boolean mayFixTime(String sql) {
+        return fixesTime != null
+                || (ClusterVersion.spoken() < 6 && RELATIVE_TIME.matcher(sql).find());
     }
 
     public Optional<Mention> at(int start) {

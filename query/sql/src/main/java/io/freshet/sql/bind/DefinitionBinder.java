@@ -20,6 +20,7 @@ import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Sparing;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
@@ -30,7 +31,6 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -176,13 +176,11 @@ final class DefinitionBinder {
                     new CatalogChange.CreateView(view),
                     view.id(),
                     view.qualifiedName().schema());
-            return define(tag, spared.map(old -> old.giveWay(view, creation)).orElse(creation), List.of());
+            return build(tag, spared.map(old -> old.giveWay(view, creation)).orElse(creation));
         }
         List<ViewDef> readers = Replanner.readersOfWholeRows(catalog, view, context.environment.newIds());
-        return define(
-                tag,
-                Lists.concat(List.of(new CatalogChange.ReplaceView(view)), Lists.map(readers, this::replanning)),
-                List.of());
+        return build(
+                tag, Lists.concat(List.of(new CatalogChange.ReplaceView(view)), Lists.map(readers, this::replanning)));
     }
 
     /** The change that gives a view a plan which was made from its present one. */
@@ -274,10 +272,16 @@ final class DefinitionBinder {
                 .forEach(lookup::require);
     }
 
+    /** For a statement that stores a query. Even with no change, it says which views that query is to read. */
+    Bound build(String tag, List<CatalogChange> changes) {
+        List<CatalogChange> first = new Trades(catalog).beforeBuilding(List.copyOf(context.premises));
+        return first.isEmpty() ? define(tag, changes, List.of()) : Bound.Define.preliminary(tag, first);
+    }
+
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
         Trades trades = new Trades(catalog);
         List<Premise> premises = List.copyOf(context.premises);
-        List<CatalogChange> first = trades.before(premises, changes);
+        List<CatalogChange> first = trades.beforeDropping(premises, changes);
         if (!first.isEmpty()) {
             return Bound.Define.preliminary(tag, first);
         }
@@ -287,16 +291,11 @@ final class DefinitionBinder {
                 .noneMatch(catalog.replacements()::isAboutToChange)) {
             catalog.apply(changes);
         }
-        List<CatalogChange> all = new ArrayList<>(changes);
-        for (CatalogChange change : trades.beside(premises, changes)) {
-            if (change instanceof Premise premise) {
-                context.premises.add(premise);
-            } else {
-                all.add(change);
-            }
-        }
+        context.premises.addAll(trades.guards(premises, changes));
+        Sparing sparing = new Sparing(catalog);
+        List<CatalogChange> all = Lists.concat(changes, sparing.marking(premises, changes));
         List<String> spared = Lists.map(
-                trades.sparedBy(changes),
+                sparing.sparedBy(premises, changes),
                 id -> catalog.object(id).orElseThrow()
                         + " is kept, since an identical view has taken the place of its input");
         return context.define(tag, all, Lists.concat(notices, spared));

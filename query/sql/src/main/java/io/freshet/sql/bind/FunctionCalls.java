@@ -11,6 +11,7 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Reference;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.plan.access.Need;
@@ -220,8 +221,10 @@ final class FunctionCalls {
         } finally {
 
             // Under whatever view it is called, it reads with the rights of the statement's own role.
-            context.scanned.forEach(id -> context.callersNeeds.add(new Need(Privilege.SELECT, id)));
-            context.callersNeeds.addAll(context.needs);
+            context.scanned.forEach(id -> context.needs.add(new Need(Privilege.SELECT, id)));
+            context.needs.stream()
+                    .map(new Trades(context.catalog())::statedNeed)
+                    .forEach(context.callersNeeds::add);
             context.lent.addAll(context.scanned);
             context.scanned.clear();
             context.scanned.addAll(outerScans);

@@ -74,15 +74,14 @@ final class InlinedBinder {
                         .equals(Field.names(rows.names().fields())));
         InlinedDef view = new InlinedDef.PlainView(id, name, columns, query, create.asInvoker());
         if (replaced != null) {
-            return definitions.define("CREATE VIEW", replacement(view), List.of());
+            return definitions.build("CREATE VIEW", replacement(view));
         }
         List<CatalogChange> creation = names.creation(new CatalogChange.DefineInlined(view), id, name.schema());
-        return definitions.define(
+        return definitions.build(
                 "CREATE VIEW",
                 SparedView.named(name, context)
                         .map(old -> old.giveWay(view, creation))
-                        .orElse(creation),
-                List.of());
+                        .orElse(creation));
     }
 
     /** As in PostgreSQL, a view can only gain columns, at its end. */
@@ -149,12 +148,11 @@ final class InlinedBinder {
                 create.quoted(),
                 header.text(),
                 stored(create.text(), body.toInput(context, null).rel().toPlan(), false));
-        return definitions.define(
+        return definitions.build(
                 "CREATE FUNCTION",
                 replaced == null
                         ? Lists.concat(List.of(new CatalogChange.DefineInlined(function)), names.ownership(id))
-                        : replacement(function),
-                List.of());
+                        : replacement(function));
     }
 
     static List<Expr> placeholdersFor(List<ColumnDef> parameters) {
@@ -241,6 +239,7 @@ final class InlinedBinder {
     private List<CatalogChange> replacement(InlinedDef next) {
         InlinedDef present = catalog.inlined(next.id()).orElseThrow();
         InlinedQuery old = present.query();
+        catalog.replacements().requireSwitchedTo(old.edition());
         if (next.with(next.name(), old).equals(present) && present.isWrittenAs(next)) {
             return following(next, catalog);
         }

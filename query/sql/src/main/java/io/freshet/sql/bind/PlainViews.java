@@ -10,6 +10,7 @@ import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SortKey;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
@@ -56,24 +57,37 @@ final class PlainViews {
         this.context = context;
     }
 
-    private Inlined inlined(InlinedDef.PlainView view, List<String> beside) {
-        Use use = new Use(view.id(), beside);
+    private Inlined inlined(InlinedDef.PlainView view, long stated, List<String> beside) {
+        Use use = new Use(stated, beside);
         Inlined inlined = context.inlining.views.get(use);
         if (inlined == null) {
-            inlined = context.inlining.within(view, context.catalog(), query -> bind(view, query, beside));
+            inlined = context.inlining.within(view, context.catalog(), query -> bind(view, stated, query, beside));
             context.inlining.views.put(use, inlined);
         }
         return inlined;
     }
 
-    /** One that reads no source follows the conventions of the databases that its reader reads. */
     Input scan(InlinedDef.PlainView view) {
-        Inlined alone = inlined(view, List.of());
+        return scan(view, view.id());
+    }
+
+    /** For a view that a stored query reads. */
+    Input scanInput(InlinedDef.PlainView view) {
+        return scan(view, new Trades(context.catalog()).statedInput(view.id()));
+    }
+
+    /**
+     * One that reads no source follows the conventions of the databases that its reader reads.
+     *
+     * @param stated the view whose owner's rights count
+     */
+    private Input scan(InlinedDef.PlainView view, long stated) {
+        Inlined alone = inlined(view, stated, List.of());
         Inlined inlined = alone.databases.count() == 0
                         && context.databases.count() > 0
                         && context.bindsAs(6)
                         && !context.databases.lendNothing()
-                ? inlined(view, context.databases.sources())
+                ? inlined(view, stated, context.databases.sources())
                 : alone;
 
         List<Expr> results = new ArrayList<>();
@@ -129,13 +143,13 @@ final class PlainViews {
                         .isEmpty();
     }
 
-    private Inlined bind(InlinedDef.PlainView view, Query query, List<String> beside) {
+    private Inlined bind(InlinedDef.PlainView view, long stated, Query query, List<String> beside) {
         Catalog catalog = context.catalog();
         InlinedQuery stored = view.query();
         Inlining inlining = context.inlining;
         long role = view.asInvoker() || !inlining.checksOwners
                 ? inlining.caller
-                : catalog.rights().ownerOf(view.id());
+                : catalog.rights().ownerOf(stated);
         UnaryOperator<ViewDef> replanned = References.replannedIn(context);
         stored.references().forEach(References::checkKnown);
         List<Reference> meanings = new KnownEnums(catalog).withPresentIds(stored, replanned);
@@ -164,10 +178,11 @@ final class PlainViews {
                     references.requireNoneMissedBy(plan);
                     List<Need> needs = new ArrayList<>(inner.callersNeeds);
                     inner.needsOf(plan)
+                            .map(new Trades(catalog)::statedNeed)
                             .forEach(
                                     view.asInvoker()
                                             ? needs::add
-                                            : need -> catalog.rights().checkInput(role, need));
+                                            : need -> catalog.rights().check(role, need));
                     List<Field> fields = Field.rename(
                             rows.names().fields(),
                             Lists.map(view.columns(), ColumnDef::name),

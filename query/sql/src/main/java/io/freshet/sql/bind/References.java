@@ -138,7 +138,7 @@ final class References {
 
     private Input view(QualifiedName name, Reference written) {
         Input now = context.catalog().inlined(written.relation()).orElse(null) instanceof InlinedDef.PlainView plain
-                ? new PlainViews(context).scan(plain)
+                ? new PlainViews(context).scanInput(plain)
                 : new Relations(context)
                         .scan(replanned.apply(viewOf(written, context.catalog())
                                 .orElseThrow(

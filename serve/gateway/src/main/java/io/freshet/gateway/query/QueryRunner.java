@@ -132,7 +132,12 @@ public final class QueryRunner {
                 .map(Answer::moment)
                 .filter(Objects::nonNull)
                 .reduce((a, b) -> new Moment(
-                        a.seq(), a.timeMicros(), a.tickMicros(), a.frontier().join(b.frontier()), a.namesVersion()))
+                                a.seq(),
+                                a.timeMicros(),
+                                a.tickMicros(),
+                                a.frontier().join(b.frontier()),
+                                a.namesVersion())
+                        .namedFrom(Objects.requireNonNullElse(b.namesVersion(), 0L)))
                 .orElse(null);
     }
 }

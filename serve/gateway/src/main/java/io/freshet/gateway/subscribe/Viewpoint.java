@@ -110,7 +110,7 @@ public final class Viewpoint {
             facts.addWord(expected);
         }
         return new Viewpoint(
-                facts.length() == 0 || ClusterVersion.spoken() < SINCE_VERSION
+                facts.length() == 0
                         ? Frontier.EMPTY
                         : Frontier.of(Frontier.VIEWPOINT, Hashing.hash(facts.toBytes()) >>> UNUSED_BITS),
                 surroundings,
@@ -149,7 +149,7 @@ public final class Viewpoint {
 
     /** The frontier as the client gets it. */
     public Frontier shown(Frontier frontier) {
-        return entry.sources().isEmpty() ? frontier : frontier.join(entry);
+        return entry.sources().isEmpty() || !areEntriesShown() ? frontier : frontier.join(entry);
     }
 
     /**
@@ -159,13 +159,20 @@ public final class Viewpoint {
      */
     @Nullable
     Frontier resumed(@Nullable Frontier after) {
-        if (after != null && !after.restrict(List.of(Frontier.VIEWPOINT)).equals(entry)) {
+        if (after != null
+                && (areEntriesShown() || after.has(Frontier.VIEWPOINT))
+                && !after.restrict(List.of(Frontier.VIEWPOINT)).equals(entry)) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after
                             + "\": it is not from a subscription with the same role, settings, functions and search path");
         }
         return after == null ? null : after.without(Frontier.VIEWPOINT);
+    }
+
+    /** Gateways of the earlier release would refuse them. A subscription that runs through the raise has them from then on. */
+    private static boolean areEntriesShown() {
+        return ClusterVersion.spoken() >= SINCE_VERSION;
     }
 
     /** Fails once the subscription's filter would give other answers than it did. */

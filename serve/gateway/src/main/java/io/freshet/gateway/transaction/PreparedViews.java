@@ -109,12 +109,21 @@ final class PreparedViews {
         }
     }
 
+    /** A conflict is tried again, which would overtake the request that has overtaken these, and so on for ever. So it waits for that. */
+    private boolean hasRival(Replacements replacements) {
+        return replacements.requested().stream()
+                .anyMatch(other -> requests.stream().anyMatch(own -> own.relation() == other.relation()));
+    }
+
     /** They are tied, so one stands for all. */
     private boolean areCurrent() {
         Replacements replacements = cluster.catalog().replacements();
         long id = requests.getFirst().id();
         SqlError error = replacements.ending(id).map(Replacements.Ending::error).orElse(null);
         if (error != null) {
+            if (error.state() == SqlState.SERIALIZATION_FAILURE && hasRival(replacements)) {
+                return false;
+            }
             throw error.toException();
         }
         return replacements.requestedAt(Replacements.Stage.PREPARING).stream().noneMatch(view -> view.id() == id);

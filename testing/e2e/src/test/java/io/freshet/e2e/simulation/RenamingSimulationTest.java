@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
+import io.freshet.plan.Replacements;
 import io.freshet.sim.Simulation;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -20,6 +21,8 @@ class RenamingSimulationTest {
     private static final String RENAME = "ALTER MATERIALIZED VIEW %s RENAME TO %s; ";
     private static final String SWAP =
             RENAME.formatted("live", "spare") + RENAME.formatted("next", "live") + RENAME.formatted("spare", "next");
+
+    private static final String TIMES = "CREATE OR REPLACE FUNCTION times(n int) RETURNS int RETURN n * %d";
 
     private final Scenario scenario = new Scenario(1);
     private final Simulation sim = scenario.sim;
@@ -191,12 +194,12 @@ class RenamingSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sum(n)", "extract(epoch FROM now())"})
+    @ValueSource(strings = {"sum(n)", "extract(epoch FROM now()) + count(*)"})
     void aNameWaitsForAViewThatStandsStillBehindIt(String value) {
         succeed(one, """
                 CREATE TABLE b.item (n int PRIMARY KEY);
-                CREATE MATERIALIZED VIEW shown AS SELECT %1$s FROM a.item GROUP BY ();
-                CREATE MATERIALIZED VIEW wider AS SELECT %1$s FROM (TABLE a.item UNION TABLE b.item) u GROUP BY ()""".formatted(value));
+                CREATE MATERIALIZED VIEW shown AS SELECT %1$s FROM a.item;
+                CREATE MATERIALIZED VIEW wider AS SELECT %1$s FROM (TABLE a.item UNION TABLE b.item) u""".formatted(value));
         succeed(one, "SELECT 1 FROM shown, wider");
         sim.network().cut((from, to) -> from.matches("b-.*") != to.matches("b-.*"));
         sim.runFor(Duration.ofSeconds(2));
@@ -257,6 +260,47 @@ class RenamingSimulationTest {
                 .isEqualTo(before);
         succeed(one, "CREATE OR REPLACE VIEW plain AS TABLE next");
         assertThat(succeed(one, "TABLE kept")).isEqualTo("-1");
+    }
+
+    @Test
+    void twoReplacementsOfOneFunctionBothEnd() {
+        defineViewOverFunction();
+        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        one.query(TIMES.formatted(2), answers::add);
+        two.query(TIMES.formatted(3), answers::add);
+        sim.runFor(Duration.ofSeconds(1));
+        long version = gateways.catalog().version();
+        sim.runFor(Duration.ofSeconds(1));
+        assertThat(gateways.catalog().version()).as("neither starts again").isEqualTo(version);
+        sim.network().heal();
+        sim.runUntil(() -> answers.size() == 2);
+
+        assertThat(answers).allMatch(SqlClient.Answer::succeeded);
+        assertThat(succeed(one, "TABLE scaled")).isEqualTo(succeed(one, "SELECT times(1)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aSecondReplacementOfAFunctionWaitsForTheSwitchOfTheFirst(int factor) {
+        defineViewOverFunction();
+        one.query(TIMES.formatted(2), _ -> {});
+        sim.runUntil(() -> !gateways.catalog()
+                .replacements()
+                .requestedAt(Replacements.Stage.PREPARED)
+                .isEmpty());
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.startsWith("store-"));
+        sim.runFor(Duration.ofSeconds(1));
+        assertThat(gateways.catalog().replacements().committed()).isNotEmpty();
+        sim.after(Duration.ofSeconds(2), sim.network()::heal);
+        succeed(two, TIMES.formatted(factor));
+
+        assertThat(succeed(two, "TABLE scaled")).isEqualTo(Integer.toString(factor));
+    }
+
+    private void defineViewOverFunction() {
+        succeed(one, TIMES.formatted(1) + "; CREATE MATERIALIZED VIEW scaled AS SELECT times(n) FROM a.item");
+        succeed(two, "TABLE scaled");
     }
 
     private @Nullable String resume(String view, @Nullable String frontier) {

@@ -54,6 +54,17 @@ class RightsSimulationTest {
         assertThat(succeed(admin, "SELECT id FROM above")).isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"REVOKE SELECT ON pay FROM team", "CREATE ROLE nobody; ALTER VIEW own OWNER TO nobody"})
+    void aSubscriptionEndsWhenAPlainViewsOwnerLosesItsRights(String loss) {
+        succeed(admin, "CREATE MATERIALIZED VIEW pay AS TABLE a.pay; GRANT SELECT ON pay TO team");
+        succeed(ana, "CREATE VIEW own AS TABLE pay; GRANT SELECT ON own TO team; CREATE VIEW above AS TABLE own");
+        succeed(ana, "DECLARE c CURSOR FOR SUBSCRIBE above; FETCH 2 FROM c");
+        succeed(admin, loss);
+
+        assertThat(ana.run("FETCH 2 FROM c").state()).isEqualTo(DENIED);
+    }
+
     @Test
     void aViewIsGivenOnlyToARoleThatMayCreateInItsSchema() {
         succeed(ana, "CREATE VIEW own AS SELECT 1");

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -158,6 +159,56 @@ class SwapsSimulationTest {
         assertThat(succeed("TABLE clock")).isNotEqualTo(first);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "VIEW, VIEW",
+        "VIEW, MATERIALIZED VIEW",
+        "MATERIALIZED VIEW, VIEW",
+        "MATERIALIZED VIEW, MATERIALIZED VIEW"
+    })
+    void aDependentReadsWithTheRightsOfTheOldViewsOwner(String kind, String dependent) {
+        succeed("""
+                CREATE %1$s model AS SELECT sum(n) AS n FROM a.item; CREATE %2$s report AS TABLE model; CREATE ROLE nobody;
+                ALTER TABLE model OWNER TO reader; ALTER TABLE report OWNER TO reader""".formatted(kind, dependent));
+        succeed(SWAP.replace("MATERIALIZED VIEW", kind));
+        assertThat(client.run("SET LOCAL ROLE reader; TABLE report").state()).isEqualTo("42501");
+
+        succeed("GRANT SELECT ON a.item TO reader; ALTER TABLE model OWNER TO nobody");
+        assertThat(succeed("SET ROLE reader; TABLE report")).isEqualTo("1");
+    }
+
+    @Test
+    void aFunctionsCallerNeedsRightsOnlyOnTheViewThatItWasMadeOn() {
+        defineReport();
+        succeed("GRANT SELECT ON model TO reader; CREATE FUNCTION f() RETURNS int8 RETURN (SELECT n FROM model)");
+        succeed(SWAP);
+
+        assertThat(succeed("SET ROLE reader; SELECT f()")).isEqualTo("1");
+    }
+
+    @Test
+    void aDependentThatIsStatedAgainPassesToTheNewView() {
+        defineReport();
+        succeed("CREATE VIEW plain AS TABLE model");
+        succeed(SWAP);
+        succeed("CREATE OR REPLACE VIEW plain AS TABLE model");
+        succeed("CREATE OR REPLACE MATERIALIZED VIEW model AS SELECT -sum(n) AS n FROM a.item");
+
+        assertThat(succeed("SELECT plain.n || ' ' || report.n FROM plain, report"))
+                .isEqualTo("-1 1");
+    }
+
+    @Test
+    void oneTransactionDropsTheOldViewAndReplacesTheNew() {
+        defineReport();
+        succeed(SWAP);
+        succeed("""
+                BEGIN; DROP MATERIALIZED VIEW backup CASCADE;
+                CREATE OR REPLACE MATERIALIZED VIEW model AS SELECT -sum(n) AS n FROM a.item; COMMIT""");
+
+        assertThat(succeed("TABLE model")).isEqualTo("-1");
+    }
+
     private void defineReport() {
         succeed(
                 "CREATE MATERIALIZED VIEW model AS SELECT sum(n) AS n FROM a.item; CREATE MATERIALIZED VIEW report AS TABLE model");
@@ -242,14 +293,24 @@ class SwapsSimulationTest {
         private void swap(String model, String kind, String old) throws SQLException {
             String create = "CREATE %s %s_new AS %s".formatted(kind, model, query(model));
             String renames = "ALTER TABLE %s RENAME TO %s; ALTER TABLE %1$s_new RENAME TO %1$s".formatted(model, old);
+            String drop = "DROP %s %s CASCADE".formatted(kind, old);
             if (random.nextInt(4) == 0) {
                 both(create);
                 both(renames);
+            } else if (random.nextInt(4) == 0) {
+                both(String.join(
+                        "; ",
+                        create,
+                        renames,
+                        random.nextBoolean()
+                                ? drop
+                                : "CREATE OR REPLACE %s %s AS %s".formatted(kind, model, query(model))));
+                return;
             } else {
                 both(create + "; " + renames);
             }
             if (random.nextBoolean()) {
-                both("DROP %s %s CASCADE".formatted(kind, old));
+                both(drop);
             }
         }
 

@@ -110,17 +110,19 @@ public final class RunMemory {
         return false;
     }
 
-    /** Makes a run off the loop, in files if there is no room for about so many bytes more. */
-    void start(Work kind, long bytes, Function<Space, Run> work, Consumer<Run> done) {
+    /** Makes a run off the loop, in files if there is no room for about so many bytes of rows more. Each index may take as much again. */
+    void start(Work kind, long bytes, int indexes, Function<Space, Run> work, Consumer<Run> done) {
         boolean fits = heapBytes + reservedBytes + bytes <= limitBytes;
         Space space = new Space(env, fits ? limitBytes / 2 : limitBytes / FILE_SHARE);
-        long reserved = Math.min(bytes, space.mostHeapBytes());
+        long reserved = Math.min(bytes * (1 + indexes), space.mostHeapBytes());
         reservedBytes += reserved;
         running.merge(kind, 1, Integer::sum);
         Consumer<Run> finish = run -> {
             reservedBytes -= reserved;
             running.merge(kind, -1, Integer::sum);
             fileBytes += kind == Work.INDEX ? 0 : run.fileBytes();
+            // Its indexes would otherwise go uncounted until the views are next measured.
+            heapBytes += Math.max(0, run.heapBytes() - bytes);
             done.accept(run);
             onProgress();
         };

@@ -199,7 +199,7 @@ final class RunSet {
             List<IndexKey> wanted = keys;
             sorting.put(number, batches);
             sortingBytes += bytes;
-            memory.start(RunMemory.Work.SORT, bytes, space -> Run.of(batches, wanted, space), run -> {
+            memory.start(RunMemory.Work.SORT, bytes, wanted.size(), space -> Run.of(batches, wanted, space), run -> {
                 sorting.remove(number);
                 sortingBytes -= bytes;
                 replace(List.of(), run);
@@ -271,7 +271,8 @@ final class RunSet {
             install(inputs, Run.merge(inputs, wanted, memory.onHeap()));
         } else if (memory.hasThread(kind, this)) {
             reserve(inputs);
-            memory.start(kind, bytes, space -> Run.merge(inputs, wanted, space), run -> replace(inputs, run));
+            memory.start(
+                    kind, bytes, wanted.size(), space -> Run.merge(inputs, wanted, space), run -> replace(inputs, run));
         }
     }
 

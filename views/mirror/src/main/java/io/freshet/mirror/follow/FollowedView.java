@@ -173,6 +173,7 @@ public final class FollowedView {
                 entry -> entry.request.isAbandoned() || (feed.isConfirmed(entry.confirmation) && settle(entry, now)));
         Frontier wanted = recall.start();
         if (wanted != null) {
+            history.onRecallStarted();
             feed.send(new Feed.Recall(handle, wanted, history.oldest()));
         }
     }
@@ -321,11 +322,15 @@ public final class FollowedView {
     }
 
     void onEarlierPiece(RowBatch changes) {
+        feed.memory().noteArrived(changes.byteSize());
         recall.add(changes);
     }
 
     void onEarlier(Frontier from, Moment to) {
-        history.prepend(new ViewStep(from, to, recall.takeStep()));
+        history.prepend(
+                new ViewStep(from, to, recall.takeStep()),
+                recall.isAwaited(from),
+                feed.memory().historyBytes());
     }
 
     void onRecalled(boolean kept) {

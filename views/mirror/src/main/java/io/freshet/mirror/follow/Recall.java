@@ -3,12 +3,18 @@ package io.freshet.mirror.follow;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a view's older steps from the store. One fetch, back to the oldest frontier wanted, serves all who wait. */
 final class Recall {
     private final List<RowBatch> pieces = new ArrayList<>();
+
+    /** Those of the wishes since the last fetch ended. Whoever is still waiting then wishes again. */
+    private final Set<Frontier> awaited = new HashSet<>();
+
     private @Nullable Frontier wanted;
     private @Nullable Frontier asked;
     private @Nullable Frontier refused;
@@ -20,10 +26,15 @@ final class Recall {
             return false;
         }
         wishes++;
+        awaited.add(frontier);
         if (wanted == null || wanted.covers(frontier)) {
             wanted = frontier;
         }
         return true;
+    }
+
+    boolean isAwaited(Frontier frontier) {
+        return awaited.contains(frontier);
     }
 
     /** Rises with each wish. */
@@ -54,12 +65,14 @@ final class Recall {
 
     void end(boolean kept) {
         refused = kept ? null : asked;
+        awaited.clear();
         asked = null;
     }
 
     /** The session has ended. The next leader may keep more or less. */
     void abandon() {
         pieces.clear();
+        awaited.clear();
         asked = null;
         refused = null;
     }

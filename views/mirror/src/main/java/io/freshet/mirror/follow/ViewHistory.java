@@ -31,6 +31,8 @@ final class ViewHistory {
     /** Where the last anchor's changes end. */
     private Frontier anchoredTo;
 
+    private @Nullable RecalledSums sums;
+
     /** The sum of the changes from a pinned frontier to the next anchor. */
     private record Anchor(Frontier from, RowBag changes) {}
 
@@ -52,6 +54,9 @@ final class ViewHistory {
 
     void forEachMap(Consumer<SpillingMap> visitor) {
         anchors.forEach(anchor -> anchor.changes.forEachMap(visitor));
+        if (sums != null) {
+            sums.forEachMap(visitor);
+        }
     }
 
     boolean isPinned() {
@@ -66,12 +71,26 @@ final class ViewHistory {
         }
     }
 
-    /** Adds a recalled step, if it is the one before the oldest. */
-    void prepend(ViewStep step) {
-        if (step.to().frontier().equals(oldest())) {
-            steps.addFirst(step);
-            byteSize += Batches.byteSize(step.changes());
+    /**
+     * Adds a recalled step, if it is the one before the oldest. Once there is no room, only awaited frontiers can be asked for, and
+     * only until the next {@link #trim} or recall.
+     */
+    void prepend(ViewStep step, boolean isAwaited, long maxBytes) {
+        if (sums == null && step.to().frontier().equals(oldest())) {
+            if (byteSize <= maxBytes) {
+                steps.addFirst(step);
+                byteSize += Batches.byteSize(step.changes());
+                return;
+            }
+            sums = new RecalledSums(oldest());
         }
+        if (sums != null) {
+            sums.prepend(step, isAwaited);
+        }
+    }
+
+    void onRecallStarted() {
+        sums = null;
     }
 
     /** What has changed since the view stood at this frontier, or null if that isn't known here. */
@@ -81,7 +100,8 @@ final class ViewHistory {
             return Changes.NONE;
         }
         if (!frontier.covers(oldest())) {
-            return sinceAnchor(frontier);
+            Changes summed = sinceSum(frontier);
+            return summed != null ? summed : sinceAnchor(frontier);
         }
         List<RowBatch> changes = new ArrayList<>();
         for (ViewStep step : steps.reversed()) {
@@ -95,6 +115,7 @@ final class ViewHistory {
 
     /** Lets the oldest steps go while they are too many or, if the view is {@code live}, too old. */
     void trim(Moment now, boolean live, long maxBytes) {
+        sums = null;
         while (!steps.isEmpty()
                 && (byteSize > maxBytes
                         || (live && now.tickMicros() - steps.getFirst().to().tickMicros() > KEPT_MICROS))) {
@@ -104,6 +125,15 @@ final class ViewHistory {
         while (!anchors.isEmpty() && !pins.holds(anchors.getFirst().from, now)) {
             anchors.removeFirst();
         }
+    }
+
+    private @Nullable Changes sinceSum(Frontier frontier) {
+        if (sums == null) {
+            return null;
+        }
+        Changes earlier = sums.since(frontier);
+        Changes later = earlier == null ? null : since(sums.end());
+        return earlier == null || later == null ? null : later.plus(earlier);
     }
 
     private @Nullable Changes sinceAnchor(Frontier frontier) {

@@ -20,11 +20,12 @@ final class IndexBuilder {
         this.space = space;
     }
 
-    Entries fromRows() {
-        long parts = Math.max(1, Math.ceilDiv(rows.size() * SORTED_BYTES_PER_ROW, space.sortedBytes()));
+    /** @param scratch for what is let go once the index is made */
+    Entries fromRows(Space scratch) {
+        long parts = Math.max(1, Math.ceilDiv(rows.size() * SORTED_BYTES_PER_ROW, scratch.sortedBytes()));
         // The parts are all kept until they are merged.
         boolean fits = rows.blocks() instanceof HeapBlocks;
-        return fromRows(0, RowMapView.END, parts, space, fits ? space : new Space(space.env(), 0));
+        return fromRows(0, RowMapView.END, parts, space, fits ? scratch : new Space(space.env(), 0));
     }
 
     /** From the indexes of the runs that were merged into this one. */

@@ -49,19 +49,24 @@ public final class Run {
 
     private static Run indexed(PlacedRows rows, List<Run> parts, Collection<IndexKey> keys, Space space) {
         Map<IndexKey, Entries> indexes = new LinkedHashMap<>();
+        Space left = space.less(heapBytesOf(rows.blocks()));
         for (IndexKey key : keys) {
-            IndexBuilder builder = new IndexBuilder(rows, key, space);
+            IndexBuilder builder = new IndexBuilder(rows, key, left);
             List<Entries> known = parts.stream()
                     .filter(part -> part.has(key))
                     .map(part -> part.index(key))
                     .toList();
-            indexes.put(
-                    key,
-                    known.isEmpty() || known.size() < parts.size()
-                            ? builder.fromRows()
-                            : known.size() == 1 ? known.getFirst() : builder.fromParts(known));
+            Entries index = known.isEmpty() || known.size() < parts.size()
+                    ? builder.fromRows(space)
+                    : known.size() == 1 ? known.getFirst() : builder.fromParts(known);
+            indexes.put(key, index);
+            left = left.less(heapBytesOf(index.blocks()));
         }
         return new Run(rows, indexes, 1);
+    }
+
+    private static long heapBytesOf(Blocks blocks) {
+        return blocks instanceof HeapBlocks ? blocks.byteSize() : 0;
     }
 
     /** The same runs, with what they had on the heap in one new file. */

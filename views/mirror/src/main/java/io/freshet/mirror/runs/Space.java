@@ -6,7 +6,7 @@ import io.freshet.runtime.disk.DiskException;
 /**
  * Where new runs go.
  *
- * @param mostHeapBytes a run's rows, or one of its indexes, that may take more than this go to a file
+ * @param mostHeapBytes for a run's rows and indexes together. Those that may not fit go to files.
  */
 public record Space(Env env, long mostHeapBytes) {
     /** Well within what an array can hold. */

@@ -15,6 +15,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import io.freshet.mirror.runs.Run;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.IndexDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.AccessPath;
@@ -132,6 +133,33 @@ class ViewContentsTest {
                 .containsExactlyInAnyOrderElementsOf(
                         LongStream.range(50_001, 50_030).boxed().toList());
         assertThat(before.runs().stream().mapToLong(Run::size).sum()).isEqualTo(30);
+    }
+
+    @Test
+    void manyIndexesOfOneViewStayNearTheLimitWhileTheyAreBuilt() {
+        long limit = 2_000_000;
+        List<ViewContents> own = new ArrayList<>();
+        contents = new ViewContents(env, new RunMemory(env, limit, () -> own), KeyColumns.NONE, () -> {});
+        own.add(contents);
+        LongStream.range(0, 5000).forEach(id -> add(1, id, "1", id + "x".repeat(90)));
+        sim.runFor(Duration.ofSeconds(2));
+        contents.declare(
+                VIEW,
+                LongStream.range(0, 16)
+                        .mapToObj(n -> new IndexDef(
+                                n,
+                                "i" + n,
+                                VIEW.relation(),
+                                List.of(
+                                        new IndexDef.Key("name", (n & 1) == 0, (n & 2) == 0),
+                                        new IndexDef.Key("id", (n & 4) == 0, (n & 8) == 0))))
+                        .toList());
+
+        for (int millis = 0; millis < 3000; millis++) {
+            sim.runFor(Duration.ofMillis(1));
+            assertThat(contents.runs().heapBytes()).isLessThan(2 * limit);
+        }
+        assertThat(contents.runs().fileBytes()).isGreaterThan(2 * limit);
     }
 
     @Test
