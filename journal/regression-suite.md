@@ -39,3 +39,6 @@ have left their kind, so it now cuts fields where PostgreSQL does. Random texts 
 
 We expected the library with PostgreSQL's release to match it. But Joda-Time builds on a fork that keeps zones apart which IANA has
 merged, so Amsterdam in 1930 would have become wrong. ICU4J is newer than PostgreSQL in Manitoba and Inuvik, and there we keep the newer law.
+
+Looked at again, `CET`, `MET`, `EET`, `WET`, `EST`, `MST` and `HST` have the very rules of the cities that PostgreSQL's data links them to. Only `EST5EDT`, `CST6CDT`,
+`MST7MDT` and `PST8PDT` don't, in either library, which suggests that IANA's later releases keep them apart. Linking them here would refill every view that reads a text as a time, at the upgrade, and was not done.

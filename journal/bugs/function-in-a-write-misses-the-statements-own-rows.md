@@ -24,6 +24,10 @@ depends on its plan and on the order of its heap. This was judged by reading, an
 **Wrong guess.** I first meant to decide "one row" from the finished plan. By then each call is a join with its subquery, and a correlated one is
 grouped by its arguments, so the plan no longer shows it. It is noted while the `SELECT` is bound.
 
+**What the fix broke.** A model testing clients found three right writes that it refused (`promise/write-that-calls-a-function-once-is-refused`): a key that equals
+an uncorrelated subquery, a subquery of one row in `FROM`, and a function of one value there. They are answered again. A key that equals a call is not, since
+PostgreSQL makes that call for each row.
+
 **Test.** `EffectsTest`. The script failed before the fix; the test uses what the fix added, so it was not run without it.
 
 **Cost.** The refusal, whose hint names the two ways out. A header is parsed once for each function in a statement that is not cached.

@@ -40,6 +40,10 @@ class EffectsTest {
                 "INSERT INTO s.t SELECT m FROM s.u, missing(id) m",
                 "INSERT INTO s.t SELECT 1 UNION ALL SELECT * FROM missing(1)",
                 "UPDATE s.t SET no = next_no()",
+                "UPDATE s.t SET no = no + 1 WHERE id = next_no()",
+                "UPDATE s.t SET no = next_no() WHERE id = (SELECT u.id FROM s.u WHERE u.id = t.id)",
+                "INSERT INTO s.t SELECT id + base, next_no() FROM s.u, next_no() base",
+                "INSERT INTO s.t SELECT id, next_no() FROM (VALUES (1), (2)) v (id)",
                 "UPDATE s.t SET no = next_no() WHERE id = no",
                 "DELETE FROM s.t WHERE no = next_no() - 1"
             })
@@ -60,6 +64,9 @@ class EffectsTest {
                 "INSERT INTO s.u VALUES (1, next_no()), (2, next_no())",
                 "UPDATE s.t SET no = next_no() WHERE id = 1",
                 "UPDATE s.t SET note = next_no()",
+                "UPDATE s.t SET no = next_no() WHERE id = (SELECT min(id) FROM s.t)",
+                "INSERT INTO s.t SELECT id, next_no() FROM (VALUES (1)) v (id)",
+                "INSERT INTO s.t SELECT id, base + id FROM s.u, next_no() base",
                 "DELETE FROM s.t USING missing(1) m WHERE no = m"
             })
     void anyOtherIsAccepted(String write) {

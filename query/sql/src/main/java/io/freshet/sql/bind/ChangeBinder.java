@@ -87,7 +87,7 @@ final class ChangeBinder {
     /** With no assignments, the rows are deleted. */
     private Bound change(Expr where, List<Write.Assignment> assignments, Returned returned) {
         if (!context.effects.volatileCalls().isEmpty()
-                && !OwnRows.picksByKey(where, scope.names().ranges().getFirst())) {
+                && !context.ownRows.picksByKey(where, scope.names().ranges().getFirst())) {
             context.ownRows.requireUnseen(table, Lists.map(assignments, Write.Assignment::column));
         }
         Subqueries subqueries = context.subqueries;

@@ -16,6 +16,9 @@ final class Effects {
     /** The functions that read their tables anew at each call. */
     private final Set<InlinedDef.Function> volatileCalls = new LinkedHashSet<>();
 
+    /** Whether {@link #beforeAnyWrite} is under way. */
+    boolean isEarly;
+
     void add(Effect effect) {
         kinds.add(effect);
     }
@@ -41,7 +44,9 @@ final class Effects {
     /** Binds a part that is computed whole before its statement writes a row, so that volatility makes no difference to it. */
     <T> T beforeAnyWrite(Supplier<T> binder) {
         List<InlinedDef.Function> earlier = volatileCalls();
+        isEarly = true;
         T bound = binder.get();
+        isEarly = false;
         volatileCalls.retainAll(earlier);
         return bound;
     }

@@ -67,7 +67,7 @@ final class FunctionCalls {
         String name = function.name().name();
         List<Expr> arguments = Lists.map(written, WrittenCalls::inlined);
 
-        Expr value = scope.level().subquery(List.of(function.id(), arguments), () -> {
+        Expr value = scope.level().subquery(List.of(function.id(), arguments, context.effects.isEarly), () -> {
             Selection body = body(function, arguments);
             if (body.rel().equals(Rel.UNIT)) {
                 return body.values().getFirst();
@@ -91,6 +91,7 @@ final class FunctionCalls {
                         Exprs.nullOf(value.type()),
                         value.type());
         requireShallow(context.repeated(result, 1), 0);
+        context.ownRows.noteCall(result);
         return asResult(result, arguments);
     }
 

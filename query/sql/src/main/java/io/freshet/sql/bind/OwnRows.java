@@ -14,12 +14,15 @@ import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Subquery;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * In PostgreSQL a volatile function sees the rows that its statement has written so far. Here a write computes all its rows first,
@@ -32,6 +35,11 @@ final class OwnRows {
     private final Set<From> outermost = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final Set<Query.Body> singleRows = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private final Set<From> singleValues = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The subqueries that stand for calls. PostgreSQL makes those for each row, though they read no column. */
+    private final Set<Rel> called = Collections.newSetFromMap(new IdentityHashMap<>());
 
     OwnRows(Context context) {
         this.context = context;
@@ -51,36 +59,80 @@ final class OwnRows {
         return outermost.contains(call) && ColumnIds.usedBy(arguments).isEmpty();
     }
 
+    /** The same for one that gives one value, before its arguments are bound. */
+    boolean precedesWrites(From.TableFunction call) {
+        return outermost.contains(call)
+                && call.arguments().stream()
+                        .allMatch(argument -> argument instanceof Expression.Numeral
+                                || argument instanceof Expression.Text
+                                || argument instanceof Expression.Parameter);
+    }
+
+    void noteOneRow(From.TableFunction call) {
+        singleValues.add(call);
+    }
+
+    void noteCall(Expr value) {
+        subqueriesOf(value).forEach(called::add);
+    }
+
+    private Stream<Rel> subqueriesOf(Expr value) {
+        Subquery subquery = context.subqueries.find(value);
+        return subquery != null
+                ? Stream.of(subquery.rows())
+                : context.subqueries.occurIn(value)
+                        ? value.children().stream().flatMap(this::subqueriesOf)
+                        : Stream.empty();
+    }
+
     /** Notes a SELECT that has no set-returning result. */
     void noteSelect(Query.Select select, Namespace names, Expr where, boolean grouped) {
         if (!context.effects.volatileCalls().isEmpty()
                 && ((grouped && select.groupBy() == null)
                         || (select.groupBy() == null
-                                && select.from().stream().allMatch(From.Relation.class::isInstance)
-                                && names.ranges().stream().allMatch(range -> picksByKey(where, range))))) {
+                                && select.from().stream()
+                                        .filter(item -> !hasOneRowAtMost(item))
+                                        .allMatch(From.Relation.class::isInstance)
+                                && names.ranges().stream()
+                                                .filter(range -> picksByKey(where, range))
+                                                .count()
+                                        == select.from().stream()
+                                                .filter(From.Relation.class::isInstance)
+                                                .count()))) {
             singleRows.add(select);
         }
     }
 
+    private boolean hasOneRowAtMost(From item) {
+        return singleValues.contains(item)
+                || (item instanceof From.Derived derived && hasOneRowAtMost(derived.query()));
+    }
+
     boolean hasOneRowAtMost(Query query) {
         return singleRows.contains(query.body())
+                || (query.body() instanceof Query.Values values && values.rows().size() == 1)
                 || (new Expression.Numeral("1").equals(query.limit()) && !query.withTies());
     }
 
-    /** Whether a condition holds a whole key of the table to constants. */
-    static boolean picksByKey(Expr where, Namespace.Range table) {
+    /** Whether a condition holds a whole key of the table to values that are computed once. */
+    boolean picksByKey(Expr where, Namespace.Range table) {
         Set<Expr> fixed = new HashSet<>();
         for (Expr test : Exprs.conjuncts(where)) {
             if (test instanceof Expr.Compare(Comparison operator, Expr left, Expr right)
                     && operator == Comparison.EQUAL) {
-                if (Exprs.columns(right).isEmpty()) {
+                if (isComputedOnce(right)) {
                     fixed.add(left);
-                } else if (Exprs.columns(left).isEmpty()) {
+                } else if (isComputedOnce(left)) {
                     fixed.add(right);
                 }
             }
         }
         return table.keys().stream().anyMatch(fixed::containsAll);
+    }
+
+    private boolean isComputedOnce(Expr value) {
+        return context.subqueries.needs(List.of(value), Rel.UNIT).isEmpty()
+                && subqueriesOf(value).noneMatch(called::contains);
     }
 
     /**

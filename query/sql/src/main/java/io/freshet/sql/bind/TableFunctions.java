@@ -79,7 +79,11 @@ final class TableFunctions {
             return made.get();
         }
         List<SetFunctions.Output> outputs = isMade ? List.of() : builtIn;
-        Selection rows = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, arguments);
+        Selection rows = !outputs.isEmpty()
+                ? rows(call, outputs, arguments)
+                : context.ownRows.precedesWrites(call)
+                        ? context.effects.beforeAnyWrite(() -> oneRow(call))
+                        : oneRow(call);
 
         Rel rel = rows.rel();
         int width = rel.columns().size() - 1;
@@ -123,6 +127,7 @@ final class TableFunctions {
 
     /** Like {@link #rows}, for a function that gives one value. */
     private Selection oneRow(From.TableFunction call) {
+        context.ownRows.noteOneRow(call);
         Expr value = resolver.settle(
                 expressions.bind(new Expression.Call(call.name(), call.arguments(), Expression.CallOptions.NONE)));
         return Selection.of(
