@@ -32,3 +32,17 @@ The first version missed a session that outlasts the silence, since the first re
 
 **Cost.** After such a fault a client that did wait gets `57P03` too, with or without a proxy, where its write used to go through. It needs cluster version 6. A write that is slow by itself, or is held up on its way to the gateway, can still land late behind such a proxy:
 it looks the same as one whose client is there.
+
+## The refusal went too far
+
+A model reviewing that fix asked what it does to ordinary writes, and found three kinds that it refused with no need. None was released.
+
+| refused | cause | now |
+| --- | --- | --- |
+| Every later commit of a pipeline that never ran dry, and a long `COPY` | Commits were dated by the first message since the connection's queue was last empty | By the latest input that can't have been stored on its way (`LastSeen`) |
+| Writes after a stall of the whole machine, which nobody had overtaken | The leader dated its last commit by its next reading, after the stall | It is dated when it happens, and the leader's own stall counts as an outage |
+| A long transaction, for a short pause at any time in it | A silence was never forgotten | It counts for as long again as it lasted (`Silences`) |
+
+Nothing is refused or delayed unless a writer has heard nothing for 1.75 s. From 1.81 s on, 0.4.0 already gave `57P03` for the commits that it had sent.
+
+**Tests.** `LastSeenTest`, and the last three of `MuteProxySimulationTest`.

@@ -29,8 +29,8 @@ public interface SourceWriter {
      */
     void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback);
 
-    /** Says that its loop has just been held up for long. */
-    void notePause();
+    /** Says that its loop has been held up since then. */
+    void notePause(long sinceNanos);
 
     /** How many requests wait for their answers. */
     int unanswered();

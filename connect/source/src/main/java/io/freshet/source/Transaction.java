@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import java.time.Duration;
@@ -27,10 +28,10 @@ public interface Transaction {
     void commit(List<Operation> operations, Consumer<TransactionResult> callback);
 
     /**
-     * Says when a client asked for the commit, just before {@link #commit}. It then fails with 57P03 if the writer has since been out
-     * of touch for two seconds while others committed.
+     * Says who has asked for the commit, just before {@link #commit}. It then fails with 57P03 if the writer has been out of touch
+     * for two seconds since that client was last seen, while others committed.
      */
-    void askedAt(@Nullable Long nanos);
+    void askedBy(@Nullable Requester client);
 
     /** Has the commit logged under this id, even if it changes nothing. Call it just before {@link #commit}. */
     void identify(TransactionId id);

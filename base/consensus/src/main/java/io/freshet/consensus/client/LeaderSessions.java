@@ -26,15 +26,25 @@ public final class LeaderSessions {
     private final Set<Session<?, ?>> sessions = new LinkedHashSet<>();
     private final Map<Long, Session<?, ?>> latestOfWriter = new HashMap<>();
     private long term = NOT_LEADING;
-    private long openedNanos;
-    private boolean hasNewCommit;
+    private long awakeNanos;
+
+    /** When it took the lead, or went on after it had been held up itself. */
+    private long resumedNanos;
+
+    private boolean hasCommitted;
+    private long committedNanos;
+
+    /** The last commit that the writers are told of. */
     private @Nullable Long lastCommitNanos;
 
     /** The sessions of a member that does not lead yet. */
     public LeaderSessions(Env env) {
         this.env = env;
         this.greeting = new SessionFrame.Greeting(env.random().nextLong());
-        env.every(SessionFrame.HEARTBEAT, () -> sessions.forEach(Session::beat));
+        env.every(SessionFrame.HEARTBEAT, () -> {
+            noteAwake();
+            sessions.forEach(Session::beat);
+        });
     }
 
     /** Hands the sessions of this protocol to the acceptor. */
@@ -53,8 +63,9 @@ public final class LeaderSessions {
     /** The member now leads: welcomes the links that have been waiting. */
     public void open(long leaderTerm) {
         term = leaderTerm;
-        openedNanos = env.nanoTime();
-        hasNewCommit = false;
+        awakeNanos = env.nanoTime();
+        resumedNanos = awakeNanos;
+        hasCommitted = false;
         lastCommitNanos = null;
         List.copyOf(sessions).forEach(Session::begin);
     }
@@ -71,13 +82,20 @@ public final class LeaderSessions {
         List.copyOf(sessions).forEach(Session::end);
     }
 
-    private SessionFrame.Reading newReading() {
+    private void noteAwake() {
         long now = env.nanoTime();
-        if (hasNewCommit && now - openedNanos >= RETURN_NANOS) {
-            lastCommitNanos = now;
+        if (now - awakeNanos >= RETURN_NANOS) {
+            resumedNanos = now;
         }
-        hasNewCommit = false;
-        return new SessionFrame.Reading(now, ClusterVersion.spoken() >= 6 ? lastCommitNanos : null);
+        awakeNanos = now;
+    }
+
+    private SessionFrame.Reading newReading() {
+        noteAwake();
+        if (hasCommitted && (awakeNanos - resumedNanos >= RETURN_NANOS || committedNanos - resumedNanos < -RETURN_NANOS)) {
+            lastCommitNanos = committedNanos;
+        }
+        return new SessionFrame.Reading(awakeNanos, ClusterVersion.spoken() >= 6 ? lastCommitNanos : null);
     }
 
     private final class Session<Q, R> implements WriterLink<R>, Link.Listener<SessionFrame> {
@@ -161,7 +179,10 @@ public final class LeaderSessions {
         @Override
         public boolean isLeased() {
             boolean isHeld = lease.isHeld();
-            hasNewCommit |= isHeld;
+            if (isHeld) {
+                hasCommitted = true;
+                committedNanos = env.nanoTime();
+            }
             return isHeld;
         }
 

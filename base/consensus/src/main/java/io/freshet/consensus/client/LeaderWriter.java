@@ -74,6 +74,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private final Timer ticker;
     private final Duration gathering;
     private final Tenures tenures = new Tenures();
+    private final Silences silences;
 
     /** In the order of their ids. */
     private final Long2ObjectLinkedOpenHashMap<WriteRequest<Q, R>> unanswered = new Long2ObjectLinkedOpenHashMap<>();
@@ -87,14 +88,6 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     /** By then every lease that this writer has asked for has run out. */
     private long leaseEndNanos;
-
-    private long heardNanos;
-
-    /** Whether it has been out of touch for a lease's term, and has yet to learn for sure what it has missed. */
-    private boolean isReturning;
-
-    /** When the last commit was that it has missed so. */
-    private @Nullable Long missedNanos;
 
     private long sessions;
     private long nextId;
@@ -120,7 +113,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         this.onNewSession = onNewSession;
         this.writerId = env.random().nextLong();
         this.leaseEndNanos = env.nanoTime();
-        this.heardNanos = env.nanoTime();
+        this.silences = new Silences(env.nanoTime());
         int slowness = LeaderLink.slownessOfGateways(env);
         this.gathering = GATHERING.multipliedBy(slowness - 1L);
         this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
@@ -139,9 +132,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
     }
 
-    /** Says that its loop has just been held up, as a writer that is older than that finds out by itself. */
-    public void notePause() {
-        isReturning |= reading == null;
+    /** Says that its loop has been held up since then, as a writer that is older than that finds out by itself. */
+    public void notePause(long sinceNanos) {
+        if (reading == null) {
+            silences.backdate(sinceNanos);
+        }
     }
 
     /** Sends a message that needs no answer. Without a session it is dropped. */
@@ -232,7 +227,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         if (reading == null || isStale(reading) || holds > 0) {
             return;
         }
-        isReturning = false;
+        silences.end(env.nanoTime());
         if (unanswered.isEmpty()) {
             return;
         }
@@ -252,11 +247,10 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     }
 
     private boolean isOvertaken(WriteRequest<Q, R> request) {
-        return missedNanos != null
-                && request.askedNanos != null
-                && missedNanos - request.askedNanos > WriteLease.TERM.toNanos()
+        return request.requester != null
                 && !request.sent
-                && request.commits();
+                && request.commits()
+                && silences.hasOvertaken(request.requester, env.nanoTime());
     }
 
     private SqlError overtaken() {
@@ -401,15 +395,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             // The clock is read first. Otherwise a pause just after the check would end no silence.
             Reading latest = new Reading(leaderNanos, env.nanoTime());
             boolean endsSilence = reading == null || isStale(reading);
-            if (latest.receivedNanos() - heardNanos >= WriteLease.TERM.toNanos()) {
-                isReturning = true;
-                if (reading != null) {
-                    awaitNewerReadings();
-                }
-            }
-            heardNanos = latest.receivedNanos();
-            if (isReturning && lastCommitNanos != null) {
-                missedNanos = latest.receivedNanos() - (leaderNanos - lastCommitNanos);
+            Long lastCommit = lastCommitNanos == null ? null : latest.receivedNanos() - (leaderNanos - lastCommitNanos);
+            if (silences.hear(latest.receivedNanos(), lastCommit) && reading != null) {
+                awaitNewerReadings();
             }
             reading = latest;
             readingEchoed = false;

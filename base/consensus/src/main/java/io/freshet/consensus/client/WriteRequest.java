@@ -23,9 +23,9 @@ public abstract class WriteRequest<Q, R> {
 
     Timer deadline = () -> {};
 
-    /** When its client asked for it, if it has one. */
+    /** Null if no client has asked for it. */
     @Nullable
-    Long askedNanos;
+    Requester requester;
 
     /** The leaders that it has been sent to, in order. */
     private final List<Tenure> leaders = new ArrayList<>(1);
@@ -41,9 +41,9 @@ public abstract class WriteRequest<Q, R> {
         return leaders.stream().filter(each -> !each.equals(leader)).toList();
     }
 
-    /** Says when its client asked for it. Call it before the turn ends in which it is sent. */
-    public final void askedAt(@Nullable Long nanos) {
-        askedNanos = nanos;
+    /** Says who has asked for it. Call it before the turn ends in which it is sent. */
+    public final void askedBy(@Nullable Requester client) {
+        requester = client;
     }
 
     /** Whether running it may change the log. */

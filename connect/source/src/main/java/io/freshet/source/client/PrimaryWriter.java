@@ -52,8 +52,8 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     @Override
-    public void notePause() {
-        primary.notePause();
+    public void notePause(long sinceNanos) {
+        primary.notePause(sinceNanos);
     }
 
     @Override

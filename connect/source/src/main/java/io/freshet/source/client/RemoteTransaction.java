@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -54,7 +55,7 @@ final class RemoteTransaction implements Transaction {
     private long keptSteps;
 
     private @Nullable TransactionId id;
-    private @Nullable Long askedNanos;
+    private @Nullable Requester requester;
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
@@ -93,8 +94,8 @@ final class RemoteTransaction implements Transaction {
     }
 
     @Override
-    public void askedAt(@Nullable Long nanos) {
-        askedNanos = nanos;
+    public void askedBy(@Nullable Requester client) {
+        requester = client;
     }
 
     long patienceNanos() {
@@ -378,7 +379,7 @@ final class RemoteTransaction implements Transaction {
                 keptSteps == 0 && patienceNanos == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
         WriterProtocol.Then unlessCommitted = isShort ? WriterProtocol.Then.DISCARD : WriterProtocol.Then.KEEP;
         inFlight = writer.send(this, keptSteps, steps, commits ? WriterProtocol.Then.COMMIT : unlessCommitted);
-        inFlight.askedAt(askedNanos);
+        inFlight.askedBy(requester);
     }
 
     /** The caller may yet roll back to a mark and go on, having learnt something of the data from this error. */

@@ -1,5 +1,6 @@
 package io.freshet.gateway.async;
 
+import io.freshet.consensus.client.Requester;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
@@ -35,22 +36,22 @@ public final class Job {
     private @Nullable Map<Class<?>, Object> locals;
     private @Nullable Runnable whenHeldUp;
 
-    private final @Nullable Long askedNanos;
+    private final @Nullable Supplier<Requester> requester;
 
     /** A job that no client has asked for. */
     public Job(Env env) {
         this(env, null);
     }
 
-    public Job(Env env, @Nullable Long askedNanos) {
-        this.askedNanos = askedNanos;
+    public Job(Env env, @Nullable Supplier<Requester> requester) {
+        this.requester = requester;
         this.env = env;
         this.turnStart = env.nanoTime();
     }
 
-    /** The earliest that its client's request may have reached this machine. */
-    public @Nullable Long askedNanos() {
-        return askedNanos;
+    /** What is known of its client by now. */
+    public @Nullable Requester requester() {
+        return requester == null ? null : requester.get();
     }
 
     /** The memory that the job holds. Any thread may add to it, and it is given back when the job is cancelled. */

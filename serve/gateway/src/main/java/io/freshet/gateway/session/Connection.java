@@ -76,7 +76,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
                 endsOf(channel, server),
                 server.cluster().env().wallMicros(),
                 () -> settings.get(Setting.APPLICATION_NAME));
-        settle(new Session(server, new Inbox(channel), output, user, settings, activity));
+        settle(new Session(server, new Inbox(channel, server.pauses().lookedNanos()), output, user, settings, activity));
     }
 
     void start() {
@@ -321,13 +321,12 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frontend.Request request) {
-        session.inbox.noteArrival(session.server.pauses().lookedNanos());
         session.inbox.add(request);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        session.inbox.noteEndOfRead();
+        session.inbox.noteEndOfRead(session.server.pauses().lookedNanos(), session.cluster.env().nanoTime());
         if (!quick.isRunning() && !startsQuickCommit()) {
             session.inbox.announce();
         }

@@ -21,52 +21,46 @@ final class Inbox {
     private static final int MESSAGE_OVERHEAD = 64;
 
     /** Less than any receive window, and more than a few statements. */
-    private static final long BACKLOG_BYTES = 4 << 10;
+    static final long BACKLOG_BYTES = 4 << 10;
 
     final Channel channel;
     private final FrontendDecoder decoder;
     private final Deque<Frontend.Request> waiting = new ArrayDeque<>(4);
     private final Signal arrived = new Signal();
     private final Claim memory = new Claim();
+    private final LastSeen lastSeen;
     private long bytes;
     private int syncs;
-    private @Nullable Long arrivedNanos;
+    private long bytesEver;
+    private boolean hasResumed;
 
-    /** Whether the last read ended inside a message, so that what follows may be as old. */
-    private boolean isContinued;
-
-    private boolean followsABacklog;
-
-    Inbox(Channel channel) {
+    Inbox(Channel channel, long seenNanos) {
         this.channel = channel;
         this.decoder = channel.pipeline().get(FrontendDecoder.class);
-    }
-
-    /** Call it before a message of the client's is added, with the earliest that it may have reached the socket. */
-    void noteArrival(long nanos) {
-        if (arrivedNanos == null || (waiting.isEmpty() && !(isContinued && followsABacklog))) {
-            arrivedNanos = nanos;
-            followsABacklog = false;
-        }
-        followsABacklog |= bytes >= BACKLOG_BYTES;
+        this.lastSeen = new LastSeen(seenNanos);
     }
 
     void add(Frontend.Request request) {
         waiting.add(request);
+        bytesEver += weight(request);
         count(request, 1);
         if (!memory.tryResize(bytes) || bytes > CAPACITY_BYTES) {
             channel.config().setAutoRead(false);
         }
     }
 
-    void noteEndOfRead() {
-        isContinued = decoder.hasBufferedInput();
+    /** See {@link LastSeen#noteInput}. */
+    void noteEndOfRead(long lookedNanos, long now) {
+        if (hasResumed) {
+            hasResumed = false;
+            lastSeen.noteResumption(now);
+        }
+        lastSeen.noteInput(bytesEver + decoder.bufferedBytes(), lookedNanos, now);
     }
 
-    /** The earliest that the messages may have arrived, since it last ran dry. */
-    @Nullable
-    Long arrivedNanos() {
-        return arrivedNanos;
+    /** The client had not gone before this. */
+    long seenNanos() {
+        return lastSeen.nanos();
     }
 
     /** Has these taken again, ahead of all others. */
@@ -109,6 +103,7 @@ final class Inbox {
             if (memory.tryResize(bytes)
                     && bytes <= CAPACITY_BYTES / 2
                     && !channel.config().isAutoRead()) {
+                hasResumed = true;
                 channel.config().setAutoRead(true);
             }
         }

@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Knows how long input may have lain in a loop's sockets, which is for as long as the loop was held up. */
 public final class Pauses {
-    private static final Duration PERIOD = Duration.ofMillis(200);
+    static final Duration PERIOD = Duration.ofMillis(200);
     private static final long LONG_PAUSE_NANOS = Duration.ofMillis(1750).toNanos();
 
     private final Cluster cluster;
@@ -28,8 +28,8 @@ public final class Pauses {
     private void tick() {
         long now = env.nanoTime();
         if (now - lookedNanos >= LONG_PAUSE_NANOS) {
-            env.config().sources().forEach(source -> cluster.writer(source).notePause());
-            cluster.catalogWriter().notePause();
+            env.config().sources().forEach(source -> cluster.writer(source).notePause(lookedNanos));
+            cluster.catalogWriter().notePause(lookedNanos);
         }
         env.afterNextPoll(() -> lookedNanos = now);
     }

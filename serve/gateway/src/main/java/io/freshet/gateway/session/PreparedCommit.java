@@ -164,7 +164,7 @@ final class PreparedCommit {
             long start = cluster.env().nanoTime();
             io.freshet.source.Transaction transaction = cluster.writer(source()).begin();
             job.onCancel(transaction::cancel);
-            transaction.askedAt(job.askedNanos());
+            transaction.askedBy(job.requester());
             transaction.commit(Collections.unmodifiableList(changes), result -> {
                 running = false;
                 session.presence.setCommitting(false);

@@ -26,10 +26,10 @@ final class Presence implements CommitGuard {
     private static final long LONGEST_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
     /** Enough for a proxy to try three probes on a client that is far away. */
-    private static final long LONGEST_RELAY_NANOS = Duration.ofMillis(500).toNanos();
+    static final long LONGEST_RELAY_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A proxy that has input stored delivers it faster than this, so a backlog that stays smaller is all that there is. */
-    private static final long RELAY_NANOS_PER_BYTE = 1000;
+    static final long RELAY_NANOS_PER_BYTE = 1000;
 
     /** The connection to the client. */
     interface Line {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.consensus.client.Requester;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -114,9 +115,13 @@ final class Session {
         });
     }
 
+    private Requester requester() {
+        return new Requester(inbox.seenNanos(), transactions.begunNanos());
+    }
+
     /** Starts the job that a cancel request or the session's end stops, until it is {@linkplain #finish finished}. */
     Job begin() {
-        Job job = new Job(cluster.env(), inbox.arrivedNanos());
+        Job job = new Job(cluster.env(), this::requester);
         running = job;
         if (ended != null) {
             job.cancel(ended);

@@ -414,7 +414,7 @@ public final class Definitions {
             Consumer<List<String>> onUnreached) {
         job.checkpoint();
         CatalogWriter.Commit commit = cluster.catalogWriter().commit(changes, id);
-        commit.askedAt(job.askedNanos());
+        commit.askedBy(job.requester());
         job.onCancel(commit::cancel);
         return commit.version()
                 .whenComplete((_, _) -> onUnreached.accept(commit.unreached()))

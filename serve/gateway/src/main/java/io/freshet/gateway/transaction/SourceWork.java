@@ -359,7 +359,7 @@ public final class SourceWork {
                     // A block may go on from a savepoint, so only a commit is stopped along with its job.
                     CompletableFuture<TransactionResult> answer = commit ? new CompletableFuture<>() : job.newWait();
                     if (commit) {
-                        transaction.askedAt(job.askedNanos());
+                        transaction.askedBy(job.requester());
                         transaction.commit(operations, answer::complete);
                         job.onCancel(transaction::cancel);
                     } else {

@@ -47,6 +47,7 @@ public final class Transaction implements ReadScope {
     private final SourceWork sources;
     private final ContestedReads contested;
     private final long nowMicros;
+    final long begunNanos;
 
     private boolean explicit;
     private boolean readOnly;
@@ -85,6 +86,7 @@ public final class Transaction implements ReadScope {
         this.sources = new SourceWork(cluster, output);
         this.contested = contested;
         this.nowMicros = cluster.env().wallMicros();
+        this.begunNanos = cluster.env().nanoTime();
         this.readOnly = settings.readOnlyByDefault();
         this.isolation = settings.get(Setting.DEFAULT_ISOLATION);
         showModes();

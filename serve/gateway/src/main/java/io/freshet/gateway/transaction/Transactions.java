@@ -74,6 +74,11 @@ public final class Transactions {
         return current;
     }
 
+    /** When the open transaction began, or else the present. */
+    public long begunNanos() {
+        return current == null ? cluster.env().nanoTime() : current.begunNanos;
+    }
+
     public TransactionStatus status() {
         if (failed) {
             return TransactionStatus.FAILED;

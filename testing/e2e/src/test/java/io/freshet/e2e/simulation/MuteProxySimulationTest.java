@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,6 +77,50 @@ class MuteProxySimulationTest {
         sim.runUntil(() -> answers.size() == 2);
 
         assertThat(answers).extracting(SqlClient.Answer::state).containsOnlyNulls();
+    }
+
+    @Test
+    void writesOutlastAStallOfTheWholeMachine() {
+        List<String> nodes = List.of("a-1", "a-2", "a-3", "gateway-1", "gateway-2");
+        succeed(proxy, OLD);
+        succeed(one, OLD);
+        nodes.forEach(node -> sim.node(node).pause());
+        List.of(one, proxy).forEach(client -> client.query(OLD, answers::add));
+        sim.runFor(ofSeconds(3));
+        for (String node : nodes) {
+            sim.node(node).resume();
+            sim.runFor(ofMillis(node.equals("gateway-1") ? 300 : 1));
+        }
+        sim.runUntil(() -> answers.size() == 2);
+
+        assertThat(answers).extracting(SqlClient.Answer::state).containsOnlyNulls();
+    }
+
+    @Test
+    void aLongTransactionOutlastsAShortPause() {
+        succeed(proxy, OLD);
+        proxy.query("SELECT pg_sleep(12); " + OLD, answers::add);
+        sim.runFor(ofSeconds(1));
+        sim.node("gateway-2").pause();
+        sim.runFor(ofSeconds(3));
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+
+        assertThat(release().state()).isNull();
+    }
+
+    @Test
+    void aClientThatHasSentMoreSinceThePauseIsNotTakenForGone() {
+        succeed(proxy, OLD);
+        proxy.pipe("SELECT pg_sleep(6)", OLD);
+        sim.runFor(ofSeconds(1));
+        sim.node("gateway-2").pause();
+        sim.runFor(ofSeconds(3));
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+        sim.node("gateway-2").resume();
+        sim.runFor(ofSeconds(1));
+        proxy.sync(answers::add);
+
+        assertThat(release().state()).isNull();
     }
 
     private void holdUp(boolean pauses, String sql) {

@@ -49,8 +49,8 @@ public final class CatalogWriter {
     }
 
     /** See {@link LeaderWriter#notePause}. */
-    public void notePause() {
-        leader.notePause();
+    public void notePause(long sinceNanos) {
+        leader.notePause(sinceNanos);
     }
 
     /** Commits definitions of a backup, however big that makes the catalog. */

@@ -1,0 +1,9 @@
+package io.freshet.consensus.client;
+
+/**
+ * What a gateway knows of the client behind a commit.
+ *
+ * @param seenNanos the client had not gone before this
+ * @param begunNanos when the gateway took up the transaction
+ */
+public record Requester(long seenNanos, long begunNanos) {}
