@@ -12,6 +12,6 @@ Script: `promise/failed-migration-blocks-a-table-that-it-only-read`. Found by a 
 between the two requests, the commit has nearly always been sent, so it may not be lifted anyway.
 
 **Tests.** `MigrationRecordsSimulationTest.aMigrationThatFindsNoControllerHoldsUpNoTable` and `aTableThatAnUndecidedMigrationHasOnlyReadCanBeRead`. The class's `strand` had cut the gateway off before the `COMMIT`,
-which now raises no fence, so it cuts after the controller's answer.
+which now raises no fence, so it cuts after the controller's answer, and checks that the source has committed and the catalog has not.
 
 **Cost.** One round trip for a transaction with both DDL and rows of older tables. A controller that is lost in the milliseconds of the commit still stops writes to those tables: nobody else can know the outcome.

@@ -105,7 +105,9 @@ final class Pipe {
 
     void send(byte[] message) {
         network.scheduler().observe(Arrays.hashCode(message));
-        add(Kind.DATA, message);
+        if (!network.omits(protocol, message)) {
+            add(Kind.DATA, message);
+        }
     }
 
     /** Ends this direction after what is in flight. */

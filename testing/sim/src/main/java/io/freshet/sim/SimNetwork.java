@@ -20,6 +20,7 @@ public final class SimNetwork {
     private final SplittableRandom random;
     private final Set<Pipe> pipes = new LinkedHashSet<>();
     private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
+    private BiPredicate<String, byte[]> omitted = (_, _) -> false;
     private long shortestNanos = 50_000;
     private long longestNanos = 500_000;
     private int windowBytes = 1 << 20;
@@ -48,6 +49,11 @@ public final class SimNetwork {
     /** From now on, nothing gets from one node to another if the test holds for their names. */
     public void cut(BiPredicate<String, String> fromTo) {
         cuts.add(fromTo);
+    }
+
+    /** From now on, a message is left out if the test holds for its protocol's id and its bytes, as if its sender had not got that far. */
+    public void omit(BiPredicate<String, byte[]> messages) {
+        omitted = messages;
     }
 
     /** Ends every cut. */
@@ -112,6 +118,10 @@ public final class SimNetwork {
 
     void forget(Pipe pipe) {
         pipes.remove(pipe);
+    }
+
+    boolean omits(String protocol, byte[] message) {
+        return omitted.test(protocol, message);
     }
 
     boolean isCut(SimNode from, SimNode to) {

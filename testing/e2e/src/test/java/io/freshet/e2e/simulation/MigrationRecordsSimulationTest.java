@@ -1,9 +1,11 @@
 package io.freshet.e2e.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.source.SourceWriter;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
@@ -65,12 +67,19 @@ class MigrationRecordsSimulationTest {
 
     private void strand(String migration) {
         succeed(one, "BEGIN; " + migration);
-        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
-        one.query("COMMIT", _ -> {});
-        sim.runFor(ofMillis(50));
-        sim.network().heal();
+        SourceWriter source = gateways.named("gateway-1").cluster().writer("a");
+        sim.runUntil(() -> source.unanswered() == 0);
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        long version = gateways.catalog().version();
+        one.query("COMMIT", answers::add);
+        // No fence goes up until the controller has answered once.
+        sim.runUntil(() -> source.unanswered() > 0);
         sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
         sim.runFor(ofMillis(300));
+
+        assertThat(source.unanswered()).isZero();
+        assertThat(gateways.catalog().version()).isEqualTo(version);
+        assertThat(answers).isEmpty();
     }
 
     /** Lets a stranded migration commit in the catalog, while nobody who knows that can tell the source. */
@@ -80,6 +89,18 @@ class MigrationRecordsSimulationTest {
                 .cut((from, to) -> (from.equals("gateway-1") || from.startsWith("controller-")) && to.startsWith("a-"));
         sim.runFor(ofSeconds(1));
         sim.node("gateway-1").kill();
+    }
+
+    /** The controller still takes moments, but tells the source of no table. Gives what it would have said. */
+    private List<String> withholdTheControllersNews() {
+        List<String> news = new ArrayList<>();
+        sim.network().omit((protocol, message) -> {
+            String text = new String(message, ISO_8859_1);
+            return protocol.contains("source-probe")
+                    && (text.contains("done") || text.contains("total"))
+                    && news.add(text);
+        });
+        return news;
     }
 
     @Test
@@ -97,12 +118,16 @@ class MigrationRecordsSimulationTest {
     @Test
     void aMomentHasTheRowsOfItsDdlThoughTheirSourceWasNeverTold() {
         start(1);
+        List<String> news = withholdTheControllersNews();
         strand();
-        commitUnheard();
-        VOTERS.forEach(voter -> sim.node(voter).restart());
         sim.network().heal();
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
+        sim.runFor(ofSeconds(1));
+        sim.node("gateway-1").kill();
+        VOTERS.forEach(voter -> sim.node(voter).restart());
         sim.runFor(ofSeconds(3));
 
+        assertThat(news).isNotEmpty();
         assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
     }
 
