@@ -1,5 +1,7 @@
 package io.freshet.plan;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
 
 /**
@@ -9,15 +11,20 @@ import io.freshet.expr.Datum;
  *     committed, and at a source the one whose fence is up.
  * @param held at a source, that transaction's changes of this table, as bytes; otherwise NULL
  * @param reserved at a source, no serial number above this has been used
+ * @param filledAt at a source, the position at which a joint transaction logged the table's first rows, ahead of those that it held
  */
-public record TableNotes(long joint, Datum held, long reserved) {
-    public static final TableNotes NONE = new TableNotes(0, Datum.NULL, 0);
+public record TableNotes(long joint, Datum held, long reserved, @Since(6) @Nullable Long filledAt) {
+    public static final TableNotes NONE = new TableNotes(0, Datum.NULL, 0, null);
 
     public TableNotes withJoint(long number, Datum changes) {
-        return new TableNotes(number, changes, reserved);
+        return new TableNotes(number, changes, reserved, filledAt);
     }
 
     public TableNotes reserving(long upto) {
-        return new TableNotes(joint, held, upto);
+        return new TableNotes(joint, held, upto, filledAt);
+    }
+
+    public TableNotes withFilledAt(@Nullable Long position) {
+        return new TableNotes(joint, held, reserved, position);
     }
 }

@@ -1,5 +1,7 @@
 package io.freshet.source.log;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.core.codec.Since;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
@@ -14,9 +16,10 @@ public sealed interface LogEntry {
      *
      * @param ends where each transaction's changes end
      * @param changes in the format of {@link Changes}; a transaction changes a key once, unless it empties the table
+     * @param completes if given, the entry has only a joint transaction's held rows, and its others are at this position
      */
     @Tag(1)
-    record Commits(int[] ends, byte[] changes, List<Receipt> receipts) implements LogEntry {}
+    record Commits(int[] ends, byte[] changes, List<Receipt> receipts, @Since(6) @Nullable Long completes) implements LogEntry {}
 
     /**
      * Part of a big transaction, which has no effect until its {@link Seal}. There is one such transaction at a time,
@@ -117,7 +120,7 @@ public sealed interface LogEntry {
     /** The entry as replicas need it. */
     default LogEntry withoutReceipts() {
         return switch (this) {
-            case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of());
+            case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of(), commits.completes());
             case Seal seal -> new Seal(seal.firstPiece(), List.of());
             case Piece _,
                     Discard _,

@@ -16,8 +16,9 @@ public final class LogWalk {
      * The changes of consecutive transactions, or one piece of a big one.
      *
      * @param positionOf gives the position of the transaction which ends at {@code ends[i]}
+     * @param completes see {@link LogEntry.Commits}
      */
-    public record Span(IntToLongFunction positionOf, byte[] data, int[] ends, int from, int to) {
+    public record Span(IntToLongFunction positionOf, byte[] data, int[] ends, int from, int to, @Nullable Long completes) {
         public int start(int transaction) {
             return transaction == 0 ? 0 : ends[transaction - 1];
         }
@@ -100,7 +101,7 @@ public final class LogWalk {
                 long last = Math.min(upto, next.point().head());
                 Span span = new Span(
                         i -> before + i + 1, commits.changes(), commits.ends(), (int) (position - before), (int)
-                                (last - before));
+                                (last - before), commits.completes());
                 position = last;
                 return span;
             }
@@ -110,13 +111,13 @@ public final class LogWalk {
                 int from = countUpTo(positions, position);
                 position = Math.min(upto, commits.head());
                 return new Span(
-                        i -> positions[i], commits.changes(), commits.ends(), from, countUpTo(positions, position));
+                        i -> positions[i], commits.changes(), commits.ends(), from, countUpTo(positions, position), null);
             }
             case LogEntry.Piece piece
             when sealPosition != NO_SEAL -> {
                 long sealed = sealPosition;
                 afterPiece = sequence;
-                return new Span(_ -> sealed, piece.changes(), new int[] {piece.changes().length}, 0, 1);
+                return new Span(_ -> sealed, piece.changes(), new int[] {piece.changes().length}, 0, 1, null);
             }
             case LogEntry.Seal seal
             when isAhead -> meetSeal(seal.firstPiece(), next.point().head());

@@ -224,7 +224,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             case ReadProtocol.ReadSnapshot snapshot ->
                 new SnapshotRead(snapshot, selected, NarrowedRead.of(narrowing), replica, env.disk(), entries);
             case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
-            case ReadProtocol.ReadLog whole -> new LogRead(entries.walk(whole.range()), replica.database());
+            case ReadProtocol.ReadLog whole -> new LogRead(whole.range(), entries, replica.database());
         };
     }
 }

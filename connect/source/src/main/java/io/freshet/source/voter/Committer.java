@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -143,13 +144,32 @@ final class Committer {
                 definitions.useNumbers(last.table(), last.number());
             }
         }
-        fencesOf(job.workspace()).forEach(definitions::fence);
+        List<TableDef> fences = fencesOf(job.workspace());
+        fences.forEach(definitions::fence);
+        if (!fences.isEmpty() && ClusterVersion.spoken() >= 6) {
+            fenceFilledTables(job.workspace(), fences.stream().filter(Committer::isJoint).map(TableDef::notes).toList());
+        }
         log.accept(submission.receipt(job.effects(), numbers));
         for (LastNumber last : numbers) {
             if (last.restarted()) {
                 definitions.restartNumbers(last.table(), last.number());
             }
         }
+    }
+
+    /** New tables' rows that are not held are listed with those that are. So nothing else may change them until those have landed. */
+    private void fenceFilledTables(Workspace workspace, List<TableNotes> holding) {
+        if (unlanded(holding).length() == 0) {
+            return;
+        }
+        TableNotes notes = TableNotes.NONE
+                .withJoint(holding.getFirst().joint(), Datum.of(new byte[0]))
+                .withFilledAt(proposer.head() + 1);
+        workspace.forEachWrittenTable(table -> {
+            if (table.isTentative() && workspace.fenceOf(table.id()) == null) {
+                definitions.fence(table.with(notes));
+            }
+        });
     }
 
     /** The workspace's fences, each with the changes that it is to hold. */
@@ -180,24 +200,48 @@ final class Committer {
     void learn(TableDef table) {
         long joint = definitions.commits(table);
         if (joint != 0) {
-            RowBuilder landing = new RowBuilder();
-            for (Table each : context.database().tables()) {
-                TableNotes notes = definitions.notes(each.id());
-                if (notes.joint() == joint && !each.isRetired()) {
-                    Changes.of(notes.held().bytes())
-                            .forEach((id, key, oldRow, newRow) -> Changes.append(landing, id, key, oldRow, newRow));
-                }
-            }
-            land(landing);
+            land(context.database().tables().stream()
+                    .filter(each -> !each.isRetired())
+                    .map(each -> definitions.notes(each.id()))
+                    .filter(notes -> notes.joint() == joint)
+                    .toList(), filledAt(joint));
         }
         definitions.learn(table);
     }
 
-    /** Nothing else can have changed these rows, so they have either all landed, with the news of another table, or none has. */
-    private void land(RowBuilder held) {
+    /** Where a joint transaction has logged rows of its new tables, if it has. */
+    private @Nullable Long filledAt(long joint) {
+        for (Table each : context.database().tables()) {
+            TableNotes notes = definitions.notes(each.id());
+            if (notes.joint() == joint && notes.filledAt() != null && definitions.latest(each.id()) == null) {
+                return notes.filledAt();
+            }
+        }
+        return null;
+    }
+
+    private void land(List<TableNotes> holding, @Nullable Long completed) {
+        RowBuilder landing = unlanded(holding);
+        if (landing.length() == 0) {
+            return;
+        }
+        Changes.of(landing.toBytes()).forEach(this::write);
+        // New tables whose changes cancel each other have taken no position.
+        if (completed == null || completed > proposer.head()) {
+            proposer.append(landing, null);
+        } else {
+            proposer.appendRest(landing, completed);
+        }
+        proposer.whenAcknowledged(() -> {});
+    }
+
+    /** Nothing else can have changed held rows, so they have either all landed, with the news of another table, or none has. */
+    private RowBuilder unlanded(List<TableNotes> holding) {
         Map<Map.Entry<Long, Slice>, Optional<Slice>> outcome = new LinkedHashMap<>();
-        Changes.of(held.toBytes())
-                .forEach((table, key, _, row) -> outcome.put(Map.entry(table, key), Optional.ofNullable(row)));
+        for (TableNotes notes : holding) {
+            Changes.of(notes.held().bytes())
+                    .forEach((table, key, _, row) -> outcome.put(Map.entry(table, key), Optional.ofNullable(row)));
+        }
         RowBuilder landing = new RowBuilder();
         outcome.forEach((place, row) -> {
             Slice present = context.database().table(place.getKey()).get(place.getValue());
@@ -205,11 +249,7 @@ final class Committer {
                 Changes.append(landing, place.getKey(), place.getValue(), present, row.orElse(null));
             }
         });
-        if (landing.length() > 0) {
-            Changes.of(landing.toBytes()).forEach(this::write);
-            proposer.append(landing, null);
-            proposer.whenAcknowledged(() -> {});
-        }
+        return landing;
     }
 
     /** Asks whether a commit may take its place now. It is the caller's last step before it gives it one. */

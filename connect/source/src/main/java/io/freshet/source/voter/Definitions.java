@@ -86,6 +86,9 @@ final class Definitions {
         if (known == null || known.generation() <= table.fenced().generation()) {
             notes = notes.withJoint(table.notes().joint(), table.notes().held());
         }
+        if (known == null) {
+            notes = notes.withFilledAt(table.notes().filledAt());
+        }
         proposer.proposeLast(merge(table.isTentative() ? table : table.fenced(), notes), () -> {});
     }
 

@@ -91,6 +91,9 @@ final class Fences {
             if (own != null) {
                 return own.notes().joint() == holder;
             }
+            if (table.isTentative() && submission.fencesFor(holder)) {
+                return true;
+            }
             return holder != 0
                     && table.notes().held().bytes().length == 0
                     && statements.stream().allMatch(Statement::isRead)

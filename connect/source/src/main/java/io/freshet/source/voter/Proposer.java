@@ -42,6 +42,7 @@ final class Proposer {
     /** The changes of each batch that has been proposed but not applied. */
     private final Deque<byte[]> uncommitted = new ArrayDeque<>();
 
+    private @Nullable Long completes;
     private long receiptBytes;
     private long head;
     private long round = 1;
@@ -90,6 +91,14 @@ final class Proposer {
             flush();
         }
         return head;
+    }
+
+    /** Appends held rows, as an entry of their own that names the position of their transaction's other rows. */
+    void appendRest(RowBuilder held, long completed) {
+        flush();
+        completes = completed;
+        append(held, null);
+        flush();
     }
 
     /** Runs the answer once all that is in the tables now may be acknowledged, and this node is known to have led. */
@@ -203,7 +212,8 @@ final class Proposer {
             return;
         }
         long flushedNanos = env.nanoTime();
-        LogEntry.Commits batch = new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts));
+        LogEntry.Commits batch = new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts), completes);
+        completes = null;
         changes.clear();
         ends.clear();
         receipts.clear();

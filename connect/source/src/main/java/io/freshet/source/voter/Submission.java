@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import java.util.Objects;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
@@ -52,6 +53,10 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
 
     boolean uses(long table) {
         return calls.stream().anyMatch(call -> call.statement().tableId() == table);
+    }
+
+    boolean fencesFor(long joint) {
+        return calls.stream().anyMatch(call -> Objects.equals(call.statement().fencesFor(), joint));
     }
 
     /** Its statements about one table. */

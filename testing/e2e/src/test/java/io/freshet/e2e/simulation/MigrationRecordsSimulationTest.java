@@ -154,6 +154,34 @@ class MigrationRecordsSimulationTest {
                 .isEqualTo("2 1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        INSERT INTO a.saved SELECT generate_series(41, 100040) | 100002
+        CREATE MATERIALIZED VIEW seen AS TABLE a.saved         | 2
+        CREATE MATERIALIZED VIEW seen AS TABLE a.saved; CREATE TABLE a.more (n int PRIMARY KEY); INSERT INTO a.more VALUES (1) | 3
+        CREATE MATERIALIZED VIEW seen AS TABLE a.saved; DELETE FROM a.saved | 1
+        """)
+    void soHaveThoseThatNoFenceCanHoldInAnyRangeOfChanges(String more, int rows) {
+        start(1);
+        long before = lastCommit();
+        succeed(one, MOVE + "; " + more);
+        long position = lastCommit();
+        succeed(one, "DROP MATERIALIZED VIEW IF EXISTS seen");
+        succeed(one, "CREATE SCHEMA m1; INSERT INTO a.saved VALUES (7)");
+        String changes = """
+                SELECT string_agg(position || ' ' || count, ', ' ORDER BY position)
+                FROM (SELECT position, count(*) FROM freshet.changes('a', %d, %d) GROUP BY 1) counts""";
+
+        assertThat(succeed(two, changes.formatted(before, position - 1))).isNull();
+        assertThat(succeed(two, changes.formatted(position - 1, position))).isEqualTo(position + " " + rows);
+        assertThat(succeed(two, changes.formatted(before, position + 1)))
+                .isEqualTo("%d %d, %d 1", position, rows, position + 1);
+    }
+
+    private long lastCommit() {
+        return Long.parseLong(succeed(one, "SHOW freshet.last_commit").substring("a:".length()));
+    }
+
     @Test
     void aNewTableIsNotUsedWithoutItsHeldRows() {
         start(1);
