@@ -8,8 +8,10 @@ Script: `wrong/upsert-joins-a-table-with-an-older-view`. Found by a model that t
 
 **Fix.** If the clause uses the existing row's values, and the query reads a view or another source, the primary gives a digest of those columns, which must have held at the moment like any other read.
 
-**Rejected.** Checking only the proposed keys. They are known only once the query has run at its moment, and would each need a read of their own.
+**A failed first version.** It read the whole table, since the proposed keys are known only once the query has run at its moment. A model testing the fix showed that such a block then hardly ever committed
+beside a writer of any other row (`promise/upsert-from-a-view-conflicts-with-every-other-row`). That was never released. Now the keys are read and checked a thousand at a time, after the query and before their writes.
+A busy row has always changed by then, so a transaction that the gateway runs for the third time still reads the whole table first, which holds it still.
 
-**Test.** `MixedReadsSimulationTest.aWriteNeverJoinsATableWithAnOlderViewOfItsSource`.
+**Tests.** In `MixedReadsSimulationTest`: `aWriteNeverJoinsATableWithAnOlderViewOfItsSource`, `anUpsertConflictsOnlyOverItsOwnKeys` and `anUpsertGoesByEveryPartOfItsKeys`.
 
-**Cost.** Such an upsert scans its table, as `UPDATE ... FROM` does, and in a block conflicts with any change of those columns. One that only sets `excluded` values pays nothing.
+**Cost.** Such an upsert takes a moment, and up to four more requests for each thousand rows, which was not timed. In a block it conflicts with a change of its own rows. One that only sets `excluded` values pays nothing.

@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.expr.Serial;
 import io.freshet.dataflow.OneShot;
 import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
@@ -43,8 +44,8 @@ public final class CompiledQuery {
     final Bound.Select select;
     final List<Input> inputs = new ArrayList<>();
 
-    /** The table whose present rows an upsert combines with the query's, if it does. They must be of the same moment. */
-    final List<Input.Table> consulted = new ArrayList<>(0);
+    /** The upsert that combines its table's present rows with the query's, if one does. They must be of the same moment. */
+    Write.@Nullable Upsert upsert;
 
     final Evaluator offset;
     final Evaluator limit;
@@ -124,32 +125,29 @@ public final class CompiledQuery {
     /** Compiles the query for whose rows a write is run. */
     public static CompiledQuery feeding(Write write, Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
         CompiledQuery query = new CompiledQuery(select, catalog, stored);
-        BitSet read = presentColumns(write);
-        if (!read.isEmpty()) {
-            query.consulted.add((Input.Table)
-                    query.input(new Leaf(new Plan.TableScan(write.table()), Exprs.TRUE, read, Wanted.ALL)));
+        Write bare = write instanceof Write.Returning returning ? returning.write() : write;
+        if (bare instanceof Write.Upsert upsert
+                && !presentColumns(upsert).isEmpty()
+                && upsert.insert().rows().getFirst().stream().noneMatch(Serial::isDefault)) {
+            query.upsert = upsert;
         }
         return query;
     }
 
     /** The columns that ON CONFLICT reads of the row that is there. */
-    private static BitSet presentColumns(Write write) {
-        return switch (write) {
-            case Write.Returning returning -> presentColumns(returning.write());
-            case Write.Upsert upsert ->
-                plus(
-                                Exprs.columns(upsert.where()),
-                                upsert.assignments().stream()
-                                        .map(Write.Assignment::value)
-                                        .toList())
-                        .get(0, upsert.table().columns().size());
-            default -> new BitSet();
-        };
+    private static BitSet presentColumns(Write.Upsert upsert) {
+        List<Expr> values = upsert.assignments().stream().map(Write.Assignment::value).toList();
+        return plus(Exprs.columns(upsert.where()), values).get(0, upsert.table().columns().size());
+    }
+
+    /** What an upsert reads of those rows of its table that meet a condition. */
+    Input.Table consultedBy(Write.Upsert write, Expr condition) {
+        return (Input.Table) input(new Leaf(new Plan.TableScan(write.table()), condition, presentColumns(write), Wanted.ALL));
     }
 
     private CompiledQuery like(Bound.Select other, BitSet parameters) {
         CompiledQuery query = new CompiledQuery(other, catalog, isStored(), parameters);
-        query.consulted.addAll(consulted);
+        query.upsert = upsert;
         return query;
     }
 

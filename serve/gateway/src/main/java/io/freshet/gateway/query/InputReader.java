@@ -1,5 +1,7 @@
 package io.freshet.gateway.query;
 
+import java.util.Optional;
+import io.freshet.plan.Write;
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -53,8 +55,13 @@ final class InputReader {
     private final List<Input.View> views;
     private final List<Input.Table> tables;
 
-    /** The rows that the statement's write will combine with the query's, if those come from anywhere but their primary. */
+    /** The write that will combine its table's rows with the query's, if those come from anywhere but its primary. */
+    private final Write.@Nullable Upsert upsert;
+
+    /** That whole table, if the keys can't be waited for: the transaction insists, which holds only what it has read, or later runs reuse the inputs. */
     private final List<Input.Table> consulted;
+
+    private @Nullable Moment answeredAt;
 
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private @Nullable String primary;
@@ -84,10 +91,11 @@ final class InputReader {
         this.inputs = query.inputs;
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
-        this.consulted = query.consulted.stream()
+        this.upsert = Optional.ofNullable(query.upsert)
                 .filter(own -> !views.isEmpty()
-                        || tables.stream().anyMatch(table -> !table.source().equals(own.source())))
-                .toList();
+                        || tables.stream().anyMatch(table -> !table.source().equals(own.table().source())))
+                .orElse(null);
+        this.consulted = upsert != null && (scope.insists() || query.isTriedOut()) ? List.of(query.consultedBy(upsert, Exprs.TRUE)) : List.of();
         this.primary = choosePrimary();
     }
 
@@ -112,8 +120,8 @@ final class InputReader {
     }
 
     private @Nullable String choosePrimary() {
-        if (!consulted.isEmpty()) {
-            return consulted.getFirst().source();
+        if (upsert != null) {
+            return upsert.table().source();
         }
         if (tables.isEmpty()) {
             return null;
@@ -198,7 +206,9 @@ final class InputReader {
             List<Input.Table> beside = Stream.concat(
                             tables.stream().filter(fromPrimary::containsKey), consulted.stream())
                     .toList();
-            beside.forEach(table -> sources.add(table.source()));
+            if (primary != null) {
+                sources.add(primary);
+            }
             PrimaryAtMoment agreement = new PrimaryAtMoment(
                     cluster, job, scope, beside.stream().map(this::readOf).toList());
             Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
@@ -218,11 +228,26 @@ final class InputReader {
                                 .check(at.moment())
                                 .thenCompose(_ -> openAll(fromPrimary, at))
                                 .thenApply(answers -> {
+                                    answeredAt = at.moment();
                                     noteReplicaReads(at.moment());
                                     return answers;
                                 });
                     }));
             return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
+        });
+    }
+
+    /** The query's rows, which fail with 40001 unless those that an upsert finds under their keys are as they were at the moment. */
+    RowSource agreeing(RowSource rows) {
+        Write.Upsert write = upsert;
+        if (write == null || !consulted.isEmpty()) {
+            return rows;
+        }
+        Moment moment = Check.notNull(answeredAt, "the moment of an upsert's query");
+        return new ProposedRows(rows, write.insert(), keys -> {
+            TableRead present = readOf(query.consultedBy(write, keys));
+            return scope.read(job, write.table().source(), List.of(present.digesting()))
+                    .thenCompose(_ -> new PrimaryAtMoment(cluster, job, scope, List.of(present)).check(moment));
         });
     }
 
@@ -303,8 +328,7 @@ final class InputReader {
             }
             reads.add(new Operation.Read(scan, Constants.encode(bindings), bindings.nowMicros()));
         }
-        consulted.forEach(table ->
-                reads.add(new Operation.Read(table.scan(), Constants.encode(bindings), bindings.nowMicros(), true)));
+        consulted.forEach(table -> reads.add(readOf(table).digesting()));
         return scope.read(job, primary, reads).thenApply(results -> {
             Map<Input, List<RowBatch>> rows = new HashMap<>();
             for (int i = 0; i < own.size(); i++) {

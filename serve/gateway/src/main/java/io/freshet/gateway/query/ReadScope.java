@@ -41,6 +41,11 @@ public interface ReadScope {
     /** If other writers wait for the transaction, lets them go ahead once the job is itself held up. */
     default void giveWayIfHeldUp(Job job) {}
 
+    /** Whether other writers wait for the transaction, rather than change what it has read. */
+    default boolean insists() {
+        return false;
+    }
+
     /** Whether the statement is the whole transaction. */
     default boolean isAlone() {
         return false;

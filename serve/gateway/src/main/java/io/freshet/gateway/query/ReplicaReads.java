@@ -80,7 +80,7 @@ public final class ReplicaReads implements AutoCloseable {
                 return Futures.stop();
             }
             ReplicaScan scan = left.next();
-            return primary.apply(List.of(scan.atPrimary()))
+            return primary.apply(List.of(new TableRead(scan.input(), scan.bindings()).digesting()))
                     .thenCompose(effects -> digestAtReplica(job, scan).thenApply(then -> {
                         if (then != effects.getFirst().count()) {
                             throw conflict("table "

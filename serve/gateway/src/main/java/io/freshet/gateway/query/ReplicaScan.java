@@ -103,12 +103,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
         return input.scan().where().equals(Exprs.TRUE) ? rows : Rows.filter(rows, width(), input.filter(), bindings);
     }
 
-    /** The same read at the primary, as it is now. It gives only a digest. */
-    Operation atPrimary() {
-        return new Operation.Read(input.scan(), Constants.encode(bindings), bindings.nowMicros(), true);
-    }
-
-    /** The rows that {@link #atPrimary} would have digested at the position. */
+    /** The rows that {@link TableRead#digesting} would have digested at the position. */
     RowSource outputs(Cluster cluster) {
         List<Evaluator> outputs =
                 input.scan().outputs().stream().map(Evaluator::compile).toList();

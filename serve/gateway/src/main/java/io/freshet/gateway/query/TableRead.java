@@ -17,6 +17,11 @@ record TableRead(Input.Table input, Bindings bindings) {
         return new ReplicaScan(input, bindings, position);
     }
 
+    /** The same read at the primary, as it is now. It gives only a digest. */
+    Operation digesting() {
+        return new Operation.Read(input.scan(), Constants.encode(bindings), bindings.nowMicros(), true);
+    }
+
     /** A read of the same rows at the primary, which computes and returns nothing of them. */
     Operation watching() {
         Operation.Scan scan = new Operation.Scan(

@@ -331,6 +331,11 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
+    public boolean insists() {
+        return sources.insists();
+    }
+
+    @Override
     public boolean isAlone() {
         return isSingleStatement() && sources.isUntouched();
     }

@@ -192,6 +192,35 @@ class MixedReadsSimulationTest {
         conflict(later);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ones", "b.one"})
+    void anUpsertConflictsOnlyOverItsOwnKeys(String from) {
+        String upsert = "INSERT INTO a.kept SELECT id, k FROM " + from
+                + ", generate_series(%d, %d) id ON CONFLICT (id) DO UPDATE SET v = kept.v + excluded.v";
+        succeed("ROLLBACK");
+        change(BUMP + 1);
+        keepBumping();
+        for (int last : List.of(2, 9000)) {
+            succeed("BEGIN; TABLE a.notes");
+            succeed(upsert.formatted(2, last));
+            succeed("COMMIT");
+        }
+        succeed(upsert.formatted(1, 2));
+
+        assertThat(succeed("SELECT sum(v) FROM a.kept WHERE id > 1")).isEqualTo("9001");
+    }
+
+    @Test
+    void anUpsertGoesByEveryPartOfItsKeys() {
+        change("CREATE TABLE a.pairs (v int, x numeric, y text, PRIMARY KEY (y, x)); INSERT INTO a.pairs VALUES (0, 1.0, 'a'), (0, 1.0, 'b')");
+        String upsert = "INSERT INTO a.pairs SELECT 5, k, '%s' FROM ones ON CONFLICT (x, y) DO UPDATE SET v = pairs.v + 1";
+        succeed("TABLE ones");
+        change("UPDATE a.pairs SET v = 1 WHERE y = 'a'");
+
+        succeed(upsert.formatted("b"));
+        conflict(upsert.formatted("a"));
+    }
+
     private void keepBumping() {
         other.query(BUMP + 1, answer -> {
             assertThat(answer.state()).isNull();
