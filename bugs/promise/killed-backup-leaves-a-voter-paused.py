@@ -1,7 +1,7 @@
 """A backup that is killed while it copies a store's follower leaves that voter stopped for good, and no command wakes it.
 
 Promise: P87, P45. docs/operations/backups.md: the follower "is paused while its files are copied".
-Steps: a view of 100,000 rows. Start `backup`, and send it SIGKILL (the OOM killer, `timeout -s KILL`, a scheduler's limit) once it has paused a voter. Run it again, then `start`, then `up`.
+Steps: a view of 100,000 rows. Start `backup`, and send it and its children SIGKILL (the OOM killer, `timeout -s KILL`, a scheduler's limit) once it has paused a voter. Run it again, then `start`, then `up`.
 Expected: the voter goes on, or the repeated backup wakes it.
 Got: the shard stays at two voters. Every later backup says "can't spare a voter to copy: start all three first". `start` says "is running already", and `up` waits silently (its limit is 10 minutes).
 Cause: Backup.copyShard (cli/.../backup/Backup.java:115) sends SIGSTOP, and only its own finally or shutdown hook sends SIGCONT.
@@ -9,6 +9,7 @@ Repeated: 2 of 2 runs at 890bf751.
 Control: CONTROL=1 sends SIGTERM at the same point. It passes.
 """
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -37,6 +38,10 @@ backup = subprocess.Popen(["./freshet", "backup", "--dir", cluster.dir, "--to", 
 while not (voter := paused()):
     assert backup.poll() is None, "the pause was missed"
     time.sleep(0.001)
+for children in Path(f"/proc/{backup.pid}/task").glob("*/children"):
+    with contextlib.suppress(OSError):
+        for child in children.read_text().split():
+            os.kill(int(child), signal.SIGKILL)
 backup.send_signal(signal.SIGTERM if os.environ.get("CONTROL") else signal.SIGKILL)
 backup.wait()
 time.sleep(20)

@@ -8,4 +8,11 @@
 
 **Test.** `NodeProcessesTest`. It uses the new interface, so it was not run without the fix. The tester's script failed before, and passes.
 
-**Cost.** None measured. A SIGKILL of that shell too, as of a whole control group, still leaves the voter paused until `kill -CONT` with the pid from `status`.
+**Cost.** None measured.
+
+## Killed together with its shell
+
+A SIGKILL of that shell too, as of a whole control group, still left the voter paused. A model reading this page listed it. No helper process can outlive that, so the shell is gone, and the kernel wakes the voter:
+the command holds a pipe whose ends send it SIGCONT when they close (`ProcessStop`). Having the node's keeper do it was rejected, since agents' nodes have none.
+
+The script and the test now kill the command's descendants first.

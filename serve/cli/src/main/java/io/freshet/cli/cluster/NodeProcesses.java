@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.runtime.real.ProcessStop;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
@@ -23,9 +24,6 @@ import java.util.stream.Stream;
 public final class NodeProcesses {
     private static final long MAX_LOG_BYTES = 64 << 20;
     private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
-
-    /** Stops a process until the shell's input ends, which it does however this process ends. */
-    private static final String PAUSE = "trap '' HUP INT TERM; kill -s STOP $0 || exit; read -r _; kill -s CONT $0";
 
     private final ClusterFolder folder;
 
@@ -138,18 +136,14 @@ public final class NodeProcesses {
     /** Returns when every thread has stopped, so that the node's files no longer change. */
     public Pause pause(String node) throws IOException {
         ProcessHandle process = find(node).orElseThrow(() -> new CommandException(node + " is not running"));
-        Process waker = new ProcessBuilder("setsid", "sh", "-c", PAUSE, Long.toString(process.pid()))
-                .redirectOutput(Redirect.DISCARD)
-                .redirectError(Redirect.DISCARD)
-                .start();
-        if (!Poll.until(() -> isStopped(process) || !waker.isAlive(), EXIT_LIMIT) || !waker.isAlive()) {
-            waker.getOutputStream().close();
+        ProcessStop stop = new ProcessStop(process.pid());
+        if (!Poll.until(() -> isStopped(process) || hasEnded(process), EXIT_LIMIT) || hasEnded(process)) {
+            stop.close();
             throw new CommandException(node + " didn't stop");
         }
         return () -> {
             boolean lasted = isStopped(process);
-            waker.getOutputStream().close();
-            waker.onExit().join();
+            stop.close();
             CommandException.require(lasted, node + " didn't stay paused");
         };
     }

@@ -58,7 +58,7 @@ class NodeProcessesTest {
     }
 
     @Test
-    void aNodeWakesWhenTheCommandThatPausedItIsKilled() throws IOException {
+    void aNodeWakesWhenTheCommandThatPausedItIsKilledWithAllItsProcesses() throws IOException {
         Process command = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-cp",
@@ -70,6 +70,7 @@ class NodeProcessesTest {
             assertThat(command.getInputStream().read()).isEqualTo('\n');
             assertThat(isPaused()).isTrue();
         } finally {
+            command.descendants().forEach(ProcessHandle::destroyForcibly);
             command.toHandle().destroyForcibly();
         }
 
