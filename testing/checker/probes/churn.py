@@ -15,7 +15,7 @@ import psycopg
 from harness import Cluster, Postgres, attempt, until, verdict
 from versions import ALARMS, Trial
 
-ROWS = 8000
+ROWS = 20_000
 TABLES = ["s.t", "s.parted", "s.keyless", "a.own"]
 NAMES = [f"{schema}.v{n}" for schema in ("public", "x") for n in range(6)]
 NUMBERS = itertools.count(1000)

@@ -81,7 +81,11 @@ refused("row by an update", "54000", "UPDATE a.t SET body = repeat('x', 17000000
 refused("row of COPY", "54000", copy(b"2\ta\n3\t" + b"x" * (17 << 20) + b"\n"))
 refused("value", "54000", "SELECT length(repeat('x', 70000000))")
 refused("combining marks", "54000", "SELECT normalize('a' || repeat(chr(769) || chr(803), 20000))")
-refused("sort", "54000", "SELECT repeat(i::text, 200) s FROM generate_series(1, 1000000) i ORDER BY s")
+with cluster.connect() as session:
+    rows = session.cursor().stream("SELECT repeat(i::text, 200) s FROM generate_series(1, 1000000) i ORDER BY s")
+    numbers = sorted(map(str, range(1, 1_000_001)), key=lambda digits: ((digits * 14)[:14], len(digits)))
+    misplaced = sum(row != (digits * 200,) for row, digits in zip(rows, numbers, strict=True))
+check("sort, which spills", not misplaced, f"{misplaced} rows are out of place")
 refused(
     "window",
     "54000",

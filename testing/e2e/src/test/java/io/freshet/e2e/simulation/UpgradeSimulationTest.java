@@ -26,7 +26,7 @@ class UpgradeSimulationTest {
 
     @Test
     void keepsThePromisesUnderRandomFaultsWhileBuildsAreMixedAndAtTheRaise() {
-        ClusterSimulationTest.runAll(MembershipSimulationTest.seeds(6), seed -> {
+        ClusterSimulationTest.runAll(MembershipSimulationTest.seeds(16), seed -> {
             Scenario scenario = new Scenario(seed);
             Simulation sim = scenario.sim;
             for (SimNode node : nodesOf(sim)) {
