@@ -2,7 +2,7 @@
 
 Promise 5: once a fault has ended, views are fresh again.
 Steps: the clock of the cluster's only machine is three hours ahead for 45 s, and is then put right. Read a view of what is overdue, whose one row is due in two hours.
-Expected: the view is empty, as its query over the table is, or is refused with 55000 and the way out.
+Expected: the view is empty, as its query over the table is.
 Got: it shows the row, and freshet.views says why. Until the clock is put right this is lasting-clock-leap-leaves-now-behind.py, which must show the row by then.
 
 It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
@@ -41,8 +41,4 @@ db = cluster.connect()
 db.execute("SET statement_timeout = '5s'")
 view, query = attempt(db, "SELECT * FROM overdue"), attempt(db, "SELECT id FROM a.loads WHERE due < now()")
 state = db.execute("SELECT lag_ms, waiting_for FROM freshet.views").fetchone()
-refused = str(view).startswith("55000") and "drop every view that uses now()" in view
-verdict(
-    query == [] and (view == query or refused),
-    f"the view gives {view} and its query {query}, with lag and reason {state}",
-)
+verdict(view == query, f"the view gives {view} and its query {query}, with lag and reason {state}")

@@ -2,7 +2,7 @@
 
 Promise: P80, "One wild clock can't throw now() into the future for good".
 Steps: as one-wild-clock-of-two-at-founding-leaves-now-ahead, but `init` also runs on the clock that is an hour ahead.
-Expected: the view is empty, as its query is, or is refused with 55000 and the way out. Got: it has a row that is due in 30 minutes.
+Expected: the view is empty, as its query is. Got: it has a row that is due in 30 minutes.
 Cause: until the clock is put right, this is one-slow-worker-machine-holds-now-back an hour later, which must follow the controller's clock.
 Control: CONTROL=1 leaves the clock right.
 
@@ -82,8 +82,7 @@ db.execute("SELECT * FROM overdue")
 clock.write_text("+0")
 time.sleep(10)
 view, query = attempt(db, "SELECT * FROM overdue"), attempt(db, "SELECT id FROM a.loads WHERE due < now()")
-refused = str(view).startswith("55000") and "drop every view that uses now()" in view
 verdict(
-    query == [] and (view == query or refused),
+    view == query,
     f"the view gives {view} and its query {query}; {attempt(db, 'SELECT lag_ms, waiting_for FROM freshet.views')}",
 )
