@@ -100,7 +100,8 @@ public sealed interface Operation {
 
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless
-     * they use a column that it has dropped, or insert rows without one that it requires.
+     * they use a column that it has dropped, or insert rows without one that it requires. Its count is the position at which
+     * this primary has landed the rows of the table's last joint transaction, or 0.
      */
     record Alter(TableDef table) implements Operation {}
 

@@ -40,14 +40,19 @@ public interface SourceWriter {
 
     /** Brings news of the catalog, and says whether it arrived. A slow failover makes a commit lapse, so it tries twice. */
     default CompletableFuture<Boolean> tell(Operation news) {
-        CompletableFuture<Boolean> told = new CompletableFuture<>();
-        begin().commit(List.of(news), first -> {
-            if (first instanceof TransactionResult.Done) {
-                told.complete(true);
-            } else {
-                begin().commit(List.of(news), second -> told.complete(second instanceof TransactionResult.Done));
-            }
-        });
-        return told;
+        return tellAndCount(news).thenApply(Optional::isPresent);
+    }
+
+    /** Likewise, but gives the operation's count if the source has heard. */
+    default CompletableFuture<Optional<Long>> tellAndCount(Operation news) {
+        return tellOnce(news).thenCompose(first -> first.isPresent() ? CompletableFuture.completedFuture(first) : tellOnce(news));
+    }
+
+    private CompletableFuture<Optional<Long>> tellOnce(Operation news) {
+        CompletableFuture<TransactionResult> answer = new CompletableFuture<>();
+        begin().commit(List.of(news), answer::complete);
+        return answer.thenApply(result -> result instanceof TransactionResult.Done done
+                ? Optional.of(done.effects().getFirst().count())
+                : Optional.empty());
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import io.freshet.core.Hashing;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.state.ColumnIndex;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecentWrites {
     private static final int SIZE = 1 << 15;
     private static final int PRIMARY_KEY = -1;
+    private static final int MOST_LANDINGS = 1024;
 
+    private final Long2LongLinkedOpenHashMap landings = new Long2LongLinkedOpenHashMap();
     private final long[] positions = new long[SIZE];
     private long floor;
 
@@ -34,6 +37,19 @@ public final class RecentWrites {
     /** Notes that anything may have changed up to this position. */
     public void recordEverything(long position) {
         floor = position;
+    }
+
+    /** Notes where a joint transaction's held rows have landed. */
+    public void recordLanding(long joint, long position) {
+        landings.put(joint, position);
+        if (landings.size() > MOST_LANDINGS) {
+            landings.removeFirstLong();
+        }
+    }
+
+    /** Exactly that position, or 0 if it is not known. */
+    long ofLanding(long joint) {
+        return landings.get(joint);
     }
 
     long ofKey(Table table, Slice key) {

@@ -117,7 +117,7 @@ public final class Statement {
                 case WriterProtocol.LoadTemplate load ->
                     new Compiled(inputs -> NewRows.ofLoad(inputs, load.restored()), null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
-                case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
+                case WriterProtocol.AlterTemplate _ -> new Compiled(this::alter, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };
         }
@@ -166,6 +166,11 @@ public final class Statement {
 
     private static Execution deleteAll(Execution.Inputs inputs) {
         inputs.output().addCount(inputs.work().empty());
+        return _ -> true;
+    }
+
+    private Execution alter(Execution.Inputs inputs) {
+        inputs.output().addCount(inputs.work().context().recentWrites().ofLanding(template.table().notes().joint()));
         return _ -> true;
     }
 

@@ -232,6 +232,7 @@ final class Committer {
         } else {
             proposer.appendRest(landing, completed);
         }
+        context.recentWrites().recordLanding(holding.getFirst().joint(), proposer.head());
         proposer.whenAcknowledged(() -> {});
     }
 

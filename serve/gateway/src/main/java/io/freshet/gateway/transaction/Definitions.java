@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import java.util.Objects;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
@@ -49,8 +50,8 @@ public final class Definitions {
 
     private final List<Operation.Fence> fences = new ArrayList<>();
 
-    /** Whether the source has heard of the commit, for each table whose fence held rows. */
-    private CompletableFuture<List<Boolean>> landed = CompletableFuture.completedFuture(List.of());
+    /** For each table whose fence held rows, where they landed or else 0, if the source has heard of the commit. */
+    private CompletableFuture<List<Optional<Long>>> landed = CompletableFuture.completedFuture(List.of());
 
     /** The new tables that may have rows at their source before the catalog has them. */
     private List<TableDef> filled = List.of();
@@ -342,8 +343,7 @@ public final class Definitions {
                     prepared.forget();
                     landed = Futures.all(fences.stream()
                             .filter(fence -> fence.joint() != null)
-                            .flatMap(fence -> changed.table(fence.table().id()).stream())
-                            .map(table -> cluster.writer(table.source()).tell(new Operation.Alter(table)))
+                            .flatMap(fence -> changed.table(fence.table().id()).stream().map(table -> release(fence, table)))
                             .toList());
                     return altered.announce(job, changed, filled);
                 })
@@ -387,17 +387,25 @@ public final class Definitions {
         return altered.discard(job, filled);
     }
 
-    /** After the commit of a joint transaction, gives a position that has its rows. */
+    private CompletableFuture<Optional<Long>> release(Operation.Fence fence, TableDef table) {
+        boolean isLatest = Objects.equals(fence.joint(), table.notes().joint());
+        return cluster.writer(table.source())
+                .tellAndCount(new Operation.Alter(table))
+                .thenApply(told -> told.map(position -> isLatest ? position : 0));
+    }
+
+    /** After the commit of a joint transaction, gives the position of its rows. If a failover has lost that, it gives a later one. */
     CompletableFuture<Long> land(Job job, String source) {
         return Futures.attempt(() -> job.await(landed))
-                .thenCompose(told ->
-                        cluster.summary(job, source).thenApply(summary -> summary.filter(_ -> !told.contains(false))))
-                .exceptionally(_ -> Optional.empty())
-                .thenApply(summary -> summary.orElseThrow(() -> new SqlException(
-                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                "the transaction was committed, but source \"" + source
-                                        + "\" has yet to say at which position"))
-                        .head());
+                .thenApply(told -> told.stream().mapToLong(Optional::orElseThrow).max().orElse(0))
+                .thenCompose(position -> position > 0
+                        ? CompletableFuture.completedFuture(position)
+                        : cluster.summary(job, source).thenApply(summary -> summary.orElseThrow().head()))
+                .exceptionally(_ -> {
+                    throw new SqlException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the transaction was committed, but source \"" + source + "\" has yet to say at which position");
+                });
     }
 
     /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */

@@ -178,6 +178,24 @@ class MigrationRecordsSimulationTest {
                 .isEqualTo("%d %d, %d 1", position, rows, position + 1);
     }
 
+    @Test
+    void aMigrationIsToldItsOwnPositionThoughOthersCommitMeanwhile() {
+        start(1);
+        succeed(two, "CREATE TABLE a.busy (id serial PRIMARY KEY)");
+        keepInserting();
+        for (int number = 1; number <= 5; number++) {
+            succeed(one, migration(number));
+
+            assertThat(succeed(one, """
+                    SELECT string_agg(table_name, ' ' ORDER BY table_name)
+                    FROM freshet.changes('a', %1$d - 1, %1$d)""".formatted(lastCommit()))).isEqualTo("done total");
+        }
+    }
+
+    private void keepInserting() {
+        two.query("INSERT INTO a.busy DEFAULT VALUES", _ -> keepInserting());
+    }
+
     private long lastCommit() {
         return Long.parseLong(succeed(one, "SHOW freshet.last_commit").substring("a:".length()));
     }

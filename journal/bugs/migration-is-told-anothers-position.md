@@ -1,0 +1,13 @@
+# A migration was told another's position
+
+Script: `wrong/migration-is-told-anothers-position`. Suspected by a model testing writes.
+
+**How it showed.** Beside other writers, `freshet.changes` at a migration's `freshet.last_commit` had somebody else's row.
+
+**Cause.** Held rows land with whatever news comes first, so no answer had their position. The gateway took the source's head afterwards.
+
+**Fix.** A primary remembers where its last 1,024 landings were, and says so in its answer to the gateway's news. No attempt failed.
+
+**Test.** `MigrationRecordsSimulationTest.aMigrationIsToldItsOwnPositionThoughOthersCommitMeanwhile`.
+
+**Left.** If the primary changes between the landing and that answer, or the table's next migration has committed by then, the position is still the head. It is never too early, so `freshet.min_frontier` works with it.
