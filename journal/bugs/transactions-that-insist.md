@@ -27,5 +27,5 @@ A single statement must never conflict, so it has to keep those rows from changi
 
 The script's longest waits are now 0.5 s with the pause and 0.4 s with the lag (`17be12e6`, one run). `BigStatementsTest` has the source's half of each.
 
-**Cost.** While that lag lasts, a statement that reads busy rows is run again and again, until its timeout. A query string or pipeline gives `40001` after 20 tries.
+**Cost.** While that lag lasts, a statement that reads busy rows is run again and again, until its timeout.
 A wait for the controller to give a moment doesn't count as being held up.

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import java.util.concurrent.TimeUnit;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.limit.Claim;
@@ -36,6 +37,7 @@ final class Rerun {
     private long heldCursorUses;
     private long catalogVersion;
     private int reruns;
+    private long firstConflictNanos;
     private boolean rewound;
 
     Rerun(Session session) {
@@ -167,10 +169,20 @@ final class Rerun {
         session.output.cut(outputSize);
         session.prepared.restore();
         session.inbox.putBack(requests);
-        session.transactions.expectRerun(++reruns);
+        if (reruns == 0) {
+            firstConflictNanos = session.cluster.env().nanoTime();
+        }
+        session.transactions.expectRerun(awaitsALaggard() ? reruns : ++reruns);
         rewound = true;
         forget();
         return true;
+    }
+
+    /** A try that gave way doesn't count, for as long as a statement would wait. */
+    private boolean awaitsALaggard() {
+        long timeout = TimeUnit.MILLISECONDS.toNanos(session.settings.statementTimeoutMillis());
+        return session.transactions.lastGaveWay()
+                && (timeout == 0 || session.cluster.env().nanoTime() - firstConflictNanos < timeout);
     }
 
     private boolean mayRewind(Throwable failure) {

@@ -68,6 +68,9 @@ public final class Transaction implements ReadScope {
     @Nullable
     String absent;
 
+    /** Whether it has stopped insisting, because a replica or a view was behind. */
+    boolean gaveWay;
+
     private @Nullable TransactionId id;
     private Standing standing = ABORTED;
     private @Nullable Snapshot snapshot;
@@ -321,7 +324,10 @@ public final class Transaction implements ReadScope {
     @Override
     public void giveWayIfHeldUp(Job job) {
         if (sources.insists()) {
-            job.onHeldUp(() -> sources.insist(Duration.ZERO));
+            job.onHeldUp(() -> {
+                gaveWay = true;
+                sources.insist(Duration.ZERO);
+            });
         }
     }
 

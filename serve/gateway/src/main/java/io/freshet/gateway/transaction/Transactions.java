@@ -50,6 +50,7 @@ public final class Transactions {
     private boolean failed;
     private int reruns;
     private @Nullable String lastAim;
+    private boolean lastGaveWay;
 
     /** The modes of a block that has failed and lost its work. */
     private @Nullable TransactionModes lostModes;
@@ -254,6 +255,11 @@ public final class Transactions {
         }
     }
 
+    /** Whether the last transaction let other writers go ahead while it waited for a replica or a view. */
+    public boolean lastGaveWay() {
+        return lastGaveWay;
+    }
+
     /** From its third try a transaction goes first. The patience doubles, since its query may take long between two calls. */
     private void insistIfDue() {
         if (current != null) {
@@ -337,6 +343,7 @@ public final class Transactions {
         lostModes = null;
         if (current != null) {
             lastAim = current.aim;
+            lastGaveWay = current.gaveWay;
             current.close();
             current = null;
         }

@@ -2,6 +2,8 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.Node;
+import java.util.stream.Stream;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -219,6 +221,23 @@ class MixedReadsSimulationTest {
 
         succeed(upsert.formatted("b"));
         conflict(upsert.formatted("a"));
+    }
+
+    @Test
+    void aQueryStringOutlastsTheLagOfAnotherSourcesReplicas() {
+        succeed("ROLLBACK");
+        List<Node> replicas = Stream.of("b-r1", "b-r2").map(name -> scenario.sim.node(name).instance(Node.class)).toList();
+        replicas.forEach(replica -> replica.injectReplayLag(Duration.ofMillis(900)));
+        repeatSlowly(other, BUMP + 1);
+        repeatSlowly(SqlClient.patient(scenario.sim, gateways, "gateway-2"), "UPDATE b.one SET k = k + 1");
+        scenario.sim.after(Duration.ofSeconds(30), () -> replicas.forEach(replica -> replica.injectReplayLag(Duration.ZERO)));
+        block.waiting(Duration.ofSeconds(40));
+
+        succeed("BEGIN; INSERT INTO a.notes " + JOINED + "1; COMMIT");
+    }
+
+    private void repeatSlowly(SqlClient client, String sql) {
+        client.query(sql, _ -> scenario.sim.after(Duration.ofMillis(50), () -> repeatSlowly(client, sql)));
     }
 
     private void keepBumping() {
