@@ -11,4 +11,4 @@ Script: `promise/xact-status-goes-back-from-committed`. Found by a model testing
 **Test.** `MigrationRecordsSimulationTest.aGatewayThatIsCutOffDoesNotCallACommittedTransactionUndecided`.
 
 **Cost.** A program that polls gets an error during a long outage. While a transaction's gateway is lost, a source without a quorum still keeps it from being called `aborted`, even one that it never used:
-an id is given before a source is named, so only the lost gateway knew. To log the choice of source would put the controller in the path of commits.
+an id is given before a source is named, so only the lost gateway knew. To log the choice of source would put the controller in the path of commits. That is open, as `promise/xact-status-waits-for-a-source-that-was-never-used`.
