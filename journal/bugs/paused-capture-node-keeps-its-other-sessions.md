@@ -23,4 +23,6 @@ In the scripts the source was fresh after 0.8 s, and the index took 0.0 s.
 **Cost.** One more statement and two advisory locks for each of a leader's sessions, and a query of `pg_locks` on each server every 10 s. A takeover from a paused leader waits for one round of the quorum.
 
 **Limits, by reading.** A role that may not use advisory locks, `pg_stat_activity` or `pg_terminate_backend` ends nothing, as before. Nor is a session ended whose node was paused between logging in and marking it.
-If every capture node is paused after a slot has been asked for and before the copy starts, its transactions have no limit.
+
+**Transactions that nobody ends.** A model reading this page listed those of a node that has no successor. A slot no longer exports a snapshot. That left the transaction in which the catalog is described, whose snapshot holds back
+`VACUUM` and `CREATE INDEX CONCURRENTLY`. `Publication.BEGIN` now has the limit of 60 s too. `LeaderMarkTest` checks the setting. The window is milliseconds wide, and no script has hit it.

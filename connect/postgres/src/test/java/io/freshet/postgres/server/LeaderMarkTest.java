@@ -62,6 +62,15 @@ class LeaderMarkTest {
     }
 
     @Test
+    void aSnapshotOfTheCatalogHasALimitThoughNoLeaderEndsIt() throws Exception {
+        try (Session session = new Session(PostgresServer.shared().connect(), _ -> {})) {
+            String show = "; SHOW idle_in_transaction_session_timeout";
+
+            assertThat(session.all(Publication.BEGIN + show + "; COMMIT" + show, row -> row.getString(1))).containsExactly("1min", "0");
+        }
+    }
+
+    @Test
     void aRoleThatMayNotUseMarksGoesOnWithout() throws Exception {
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
             session.execute("""
