@@ -35,14 +35,15 @@ it looks the same as one whose client is there.
 
 ## The refusal went too far
 
-A model reviewing that fix asked what it does to ordinary writes, and found three kinds that it refused with no need. None was released.
+A model reviewing that fix asked what it does to ordinary writes, and found three kinds that it refused with no need. CI showed a fourth. None was released.
 
 | refused | cause | now |
 | --- | --- | --- |
 | Every later commit of a pipeline that never ran dry, and a long `COPY` | Commits were dated by the first message since the connection's queue was last empty | By the latest input that can't have been stored on its way (`LastSeen`) |
 | Writes after a stall of the whole machine, which nobody had overtaken | The leader dated its last commit by its next reading, after the stall | It is dated when it happens, and the leader's own stall counts as an outage |
 | A long transaction, for a short pause at any time in it | A silence was never forgotten | It counts for as long again as it lasted (`Silences`) |
+| Writes on a loop whose turn took 2 s on a starved machine. That is the likely cause of a `57P03` in `PausedGatewayTest`, whose message was not kept | Any silence counted | Only one in which the loop listened, or no loop of the gateway ran (`Liveliness`) |
 
 Nothing is refused or delayed unless a writer has heard nothing for 1.75 s. From 1.81 s on, 0.4.0 already gave `57P03` for the commits that it had sent.
 
-**Tests.** `LastSeenTest`, and the last three of `MuteProxySimulationTest`.
+**Tests.** `LastSeenTest`, `SilencesTest`, and the last three of `MuteProxySimulationTest`.

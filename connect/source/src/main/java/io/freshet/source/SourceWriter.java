@@ -29,7 +29,7 @@ public interface SourceWriter {
      */
     void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback);
 
-    /** Says that its loop has been held up since then. */
+    /** Says that its whole process has been paused since then. */
     void notePause(long sinceNanos);
 
     /** How many requests wait for their answers. */

@@ -113,7 +113,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         this.onNewSession = onNewSession;
         this.writerId = env.random().nextLong();
         this.leaseEndNanos = env.nanoTime();
-        this.silences = new Silences(env.nanoTime());
+        this.silences = new Silences(env.nanoTime(), TICK);
         int slowness = LeaderLink.slownessOfGateways(env);
         this.gathering = GATHERING.multipliedBy(slowness - 1L);
         this.link = new LeaderLink<>(env, members, protocol, new Session(), slowness);
@@ -132,11 +132,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
     }
 
-    /** Says that its loop has been held up since then, as a writer that is older than that finds out by itself. */
+    /** Says that its whole process has been paused since then. */
     public void notePause(long sinceNanos) {
-        if (reading == null) {
-            silences.backdate(sinceNanos);
-        }
+        silences.notePause(sinceNanos, reading == null);
     }
 
     /** Sends a message that needs no answer. Without a session it is dropped. */
@@ -307,6 +305,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     /** Ticks are counted rather than time, so that a pause of this process is not blamed on the leader. */
     private void tick() {
+        silences.tick();
         revokeLapsed();
         if (link.isResponsive()) {
             return;

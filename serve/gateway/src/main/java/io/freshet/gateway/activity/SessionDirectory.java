@@ -26,6 +26,7 @@ public final class SessionDirectory {
     private final Env env;
     private final Peers peers;
     private final AdvisoryLocks locks;
+    private final Liveliness liveliness;
     private final long startMicros;
     private final int firstPid;
     private final AtomicInteger lastPid;
@@ -47,6 +48,7 @@ public final class SessionDirectory {
         this.env = env;
         this.peers = new Peers(env);
         this.locks = new AdvisoryLocks(env, peers);
+        this.liveliness = new Liveliness(env.nanoTime());
         this.startMicros = env.wallMicros();
         this.firstPid = firstPidOf(env.self().name());
         // So that a number which an operator noted before a restart is unlikely to come up again soon.
@@ -68,6 +70,10 @@ public final class SessionDirectory {
 
     public AdvisoryLocks locks() {
         return locks;
+    }
+
+    public Liveliness liveliness() {
+        return liveliness;
     }
 
     public long startMicros() {

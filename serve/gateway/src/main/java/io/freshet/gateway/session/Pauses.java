@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.activity.Liveliness;
+import org.jspecify.annotations.Nullable;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.runtime.Env;
 import java.time.Duration;
@@ -7,13 +9,15 @@ import java.time.Duration;
 /** Knows how long input may have lain in a loop's sockets, which is for as long as the loop was held up. */
 public final class Pauses {
     static final Duration PERIOD = Duration.ofMillis(200);
-    private static final long LONG_PAUSE_NANOS = Duration.ofMillis(1750).toNanos();
 
     private final Cluster cluster;
     private final Env env;
+    private final Liveliness gateway;
     private long lookedNanos;
+    private @Nullable Long toldNanos;
 
-    Pauses(Cluster cluster) {
+    Pauses(Cluster cluster, Liveliness gateway) {
+        this.gateway = gateway;
         this.cluster = cluster;
         this.env = cluster.env();
         this.lookedNanos = env.nanoTime();
@@ -27,9 +31,11 @@ public final class Pauses {
 
     private void tick() {
         long now = env.nanoTime();
-        if (now - lookedNanos >= LONG_PAUSE_NANOS) {
-            env.config().sources().forEach(source -> cluster.writer(source).notePause(lookedNanos));
-            cluster.catalogWriter().notePause(lookedNanos);
+        Long paused = gateway.beat(now);
+        if (paused != null && !paused.equals(toldNanos)) {
+            toldNanos = paused;
+            env.config().sources().forEach(source -> cluster.writer(source).notePause(paused));
+            cluster.catalogWriter().notePause(paused);
         }
         env.afterNextPoll(() -> lookedNanos = now);
     }

@@ -52,7 +52,7 @@ public record SqlServer(
                 directory,
                 tls,
                 new Ticks(tick, cluster.env().nanoTime()),
-                new Pauses(cluster));
+                new Pauses(cluster, directory.liveliness()));
     }
 
     /** Takes a new connection, and keeps it. */

@@ -79,7 +79,7 @@ class PausedGatewayTest {
             }
             assertThat(isLoaded).isTrue();
             for (Future<SQLException> end : ends) {
-                assertThat(end.get().getSQLState()).startsWith("08");
+                assertThat(end.get().getSQLState()).as(end.get().getMessage()).startsWith("08");
             }
         }
     }
