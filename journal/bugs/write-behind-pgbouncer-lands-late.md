@@ -47,3 +47,12 @@ A model reviewing that fix asked what it does to ordinary writes, and found thre
 Nothing is refused or delayed unless a writer has heard nothing for 1.75 s. From 1.81 s on, 0.4.0 already gave `57P03` for the commits that it had sent.
 
 **Tests.** `LastSeenTest`, `SilencesTest`, and the last three of `MuteProxySimulationTest`.
+
+## After a failover
+
+A model testing the fix found that a new primary told a returning writer of none of its predecessor's commits (`lost/write-behind-a-proxy-lands-late-after-a-failover`).
+A member now takes any leader to have committed for as long as its pulses came. Dating the commits that it applies was rejected: it applies the last ones only once it has won, and all of them again after a restart.
+
+**Test.** `MuteProxySimulationTest.norDoesAWriteWhoseSourceHasLostAVoterSince`. **Cost.** After a cut and a failover, a write is refused though perhaps nothing overtook it.
+
+**Left.** A primary that has restarted since the later write knows nothing of it. And writes that all waited out one outage of their source land in any order.

@@ -31,6 +31,11 @@ public final class LeaderSessions {
     /** When it took the lead, or went on after it had been held up itself. */
     private long resumedNanos;
 
+    /** When another leader was last heard from, and since when it has been without a gap. */
+    private long pulseNanos;
+
+    private long followedNanos;
+
     private boolean hasCommitted;
     private long committedNanos;
 
@@ -40,6 +45,8 @@ public final class LeaderSessions {
     /** The sessions of a member that does not lead yet. */
     public LeaderSessions(Env env) {
         this.env = env;
+        this.pulseNanos = env.nanoTime();
+        this.followedNanos = pulseNanos;
         this.greeting = new SessionFrame.Greeting(env.random().nextLong());
         env.every(SessionFrame.HEARTBEAT, () -> {
             noteAwake();
@@ -65,9 +72,18 @@ public final class LeaderSessions {
         term = leaderTerm;
         awakeNanos = env.nanoTime();
         resumedNanos = awakeNanos;
-        hasCommitted = false;
-        lastCommitNanos = null;
         List.copyOf(sessions).forEach(Session::begin);
+    }
+
+    /** Another member leads, and may have committed until now. The first pulses after a gap may have been held up, and show nothing. */
+    public void notePulse() {
+        long now = env.nanoTime();
+        if (now - pulseNanos >= RETURN_NANOS) {
+            followedNanos = now;
+        } else if (now - followedNanos >= RETURN_NANOS) {
+            lastCommitNanos = now;
+        }
+        pulseNanos = now;
     }
 
     /** Has the clients look out for a successor. A slow member might take long to end their sessions. */
@@ -78,6 +94,10 @@ public final class LeaderSessions {
     /** The member no longer leads: ends every session. */
     public void closeAll() {
         term = NOT_LEADING;
+        if (hasCommitted) {
+            hasCommitted = false;
+            lastCommitNanos = committedNanos;
+        }
         latestOfWriter.clear();
         List.copyOf(sessions).forEach(Session::end);
     }

@@ -34,7 +34,7 @@ sealed interface SessionFrame {
     /**
      * The leader's monotonic clock, which a writer gets with every beat.
      *
-     * @param lastCommitNanos when it last let any writer's commit through. Just after an outage, those since then don't count yet.
+     * @param lastCommitNanos when it last let any writer's commit through, or a predecessor may have. Just after an outage, those since then don't count yet.
      */
     @Tag(6)
     record Reading(long nanos, @Since(6) @Nullable Long lastCommitNanos) implements SessionFrame {}

@@ -280,6 +280,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
     private void onPulse(String leader, PeerMessage.Pulse pulse) {
         if (rejoin.isAdmitted() && pulse.term() >= ledger.term()) {
+            sessions.notePulse();
             boolean neglected = engine != null && !engine.heardFromLeader(leader, pulse.term());
             peers.send(leader, new PeerMessage.Echo(pulse.term(), pulse.round(), neglected, diskRoom.hasRoomHere()));
         }

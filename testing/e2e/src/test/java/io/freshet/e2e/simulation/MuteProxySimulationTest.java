@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,18 @@ class MuteProxySimulationTest {
         holdUp(pauses, OLD);
 
         assertThat(release().state()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", "a-2", "a-3"})
+    void norDoesAWriteWhoseSourceHasLostAVoterSince(String voter) {
+        succeed(proxy, OLD);
+        holdUp(false, OLD);
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+        sim.node(voter).kill();
+
+        assertThat(release().state()).isEqualTo("57P03");
+        assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
     }
 
     @Test
