@@ -257,10 +257,9 @@ public final class Snapshot implements AutoCloseable {
                         .thenCompose(_ -> takeNow(job));
             }
             Catalog after = cluster.catalog();
-            // Nothing tells any more whether a switch that has ended since was all of its transaction.
+            // The moment may have a switch that has ended since without the rest of its transaction, or the other way round.
             if (after.version() != named.catalog().version()
-                    && after.views().stream()
-                            .anyMatch(view -> view.switchSeq() >= named.moment().seq())) {
+                    && named.catalog().views().stream().anyMatch(view -> after.successor(view).isPresent())) {
                 return takeNow(job);
             }
             Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog(), after);

@@ -192,6 +192,30 @@ class MigrationRecordsSimulationTest {
         }
     }
 
+    @Test
+    void aMomentThatIsSlowerThanASwitchDoesNotHaveItWithoutItsRows() {
+        start(1);
+        String view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT %1$d AS n, count(*) FROM a.ledger";
+        succeed(one, view.formatted(0) + "; INSERT INTO a.done VALUES (0)");
+        VOTERS.forEach(voter -> sim.node(voter).setOffloadTime(ofMillis(200)));
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        for (int reader = 0; reader < 4; reader++) {
+            keepComparing(SqlClient.patient(sim, gateways, "gateway-" + (1 + reader % 2)), answers);
+        }
+        for (int number = 1; number <= 20; number++) {
+            succeed(one, (view + "; INSERT INTO a.done VALUES (%1$d)").formatted(number));
+        }
+
+        assertThat(answers).filteredOn(SqlClient.Answer::succeeded).extracting(SqlClient.Answer::value).containsOnly("0");
+    }
+
+    private void keepComparing(SqlClient reader, List<SqlClient.Answer> answers) {
+        reader.query("ROLLBACK; BEGIN READ ONLY; TABLE a.total; SELECT n - (SELECT max(id) FROM a.done) FROM v", answer -> {
+            answers.add(answer);
+            sim.after(ofMillis(10), () -> keepComparing(reader, answers));
+        });
+    }
+
     private void keepInserting() {
         two.query("INSERT INTO a.busy DEFAULT VALUES", _ -> keepInserting());
     }
