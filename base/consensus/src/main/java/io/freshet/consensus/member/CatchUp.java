@@ -24,6 +24,9 @@ final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** A page ends with a file of the log, so a sync for each could be slower than the log grows. */
+    private static final long BYTES_PER_SYNC = 2 << 20;
+
     /** How the attempt hands the member back. */
     interface Listener {
         /** A newer checkpoint is on disk, and the member must recover from it. */
@@ -42,6 +45,7 @@ final class CatchUp {
     private final CallClient<Transfer.Request, Transfer.Reply> client;
     private Deque<FilePart> missingParts = new ArrayDeque<>();
     private @Nullable Manifest downloading;
+    private long unsyncedBytes;
 
     CatchUp(Env env, String source, Recovery parts, Checkpointer checkpointer, Listener listener) {
         this.source = source;
@@ -93,10 +97,14 @@ final class CatchUp {
         for (LogEntry entry : page.entries()) {
             ledger.put(entry);
             ledger.commitUpTo(entry.index());
+            unsyncedBytes += entry.sizeBytes();
         }
         if (page.entries().isEmpty() || ledger.committed().index() >= page.committed()) {
             end();
+        } else if (unsyncedBytes < BYTES_PER_SYNC) {
+            fetch();
         } else {
+            unsyncedBytes = 0;
             ledger.whenDurable(() -> applier.whenIdle(this::fetch));
         }
     }
