@@ -45,7 +45,8 @@ public interface SourceWriter {
 
     /** Likewise, but gives the operation's count if the source has heard. */
     default CompletableFuture<Optional<Long>> tellAndCount(Operation news) {
-        return tellOnce(news).thenCompose(first -> first.isPresent() ? CompletableFuture.completedFuture(first) : tellOnce(news));
+        return tellOnce(news)
+                .thenCompose(first -> first.isPresent() ? CompletableFuture.completedFuture(first) : tellOnce(news));
     }
 
     private CompletableFuture<Optional<Long>> tellOnce(Operation news) {

@@ -1,8 +1,8 @@
 package io.freshet.plan;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog or a built-in source notes about a table, beside its shape.
@@ -13,7 +13,11 @@ import io.freshet.expr.Datum;
  * @param reserved at a source, no serial number above this has been used
  * @param filledAt at a source, the position at which a joint transaction logged the table's first rows, ahead of those that it held
  */
-public record TableNotes(long joint, Datum held, long reserved, @Since(6) @Nullable Long filledAt) {
+public record TableNotes(
+        long joint,
+        Datum held,
+        long reserved,
+        @Since(6) @Nullable Long filledAt) {
     public static final TableNotes NONE = new TableNotes(0, Datum.NULL, 0, null);
 
     public TableNotes withJoint(long number, Datum changes) {

@@ -112,7 +112,8 @@ public final class LeaderSessions {
 
     private SessionFrame.Reading newReading() {
         noteAwake();
-        if (hasCommitted && (awakeNanos - resumedNanos >= RETURN_NANOS || committedNanos - resumedNanos < -RETURN_NANOS)) {
+        if (hasCommitted
+                && (awakeNanos - resumedNanos >= RETURN_NANOS || committedNanos - resumedNanos < -RETURN_NANOS)) {
             lastCommitNanos = committedNanos;
         }
         return new SessionFrame.Reading(awakeNanos, ClusterVersion.spoken() >= 6 ? lastCommitNanos : null);

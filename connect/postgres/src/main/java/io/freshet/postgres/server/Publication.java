@@ -23,7 +23,8 @@ public record Publication(
         Set<Long> relations,
         Set<Long> types) {
     /** Begins a transaction in which the catalog stands still. The server ends it if this node is paused. */
-    public static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + LeaderMark.LIMIT_SILENCE.replace("SET", "SET LOCAL");
+    public static final String BEGIN =
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + LeaderMark.LIMIT_SILENCE.replace("SET", "SET LOCAL");
 
     /**
      * Asks a server, which may be a standby.

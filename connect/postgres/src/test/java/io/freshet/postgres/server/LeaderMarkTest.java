@@ -66,7 +66,8 @@ class LeaderMarkTest {
         try (Session session = new Session(PostgresServer.shared().connect(), _ -> {})) {
             String show = "; SHOW idle_in_transaction_session_timeout";
 
-            assertThat(session.all(Publication.BEGIN + show + "; COMMIT" + show, row -> row.getString(1))).containsExactly("1min", "0");
+            assertThat(session.all(Publication.BEGIN + show + "; COMMIT" + show, row -> row.getString(1)))
+                    .containsExactly("1min", "0");
         }
     }
 

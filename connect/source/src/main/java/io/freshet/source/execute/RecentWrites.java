@@ -1,10 +1,10 @@
 package io.freshet.source.execute;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import io.freshet.core.Hashing;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.state.ColumnIndex;
 import io.freshet.source.state.Table;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -170,7 +170,11 @@ public final class Statement {
     }
 
     private Execution alter(Execution.Inputs inputs) {
-        inputs.output().addCount(inputs.work().context().recentWrites().ofLanding(template.table().notes().joint()));
+        inputs.output()
+                .addCount(inputs.work()
+                        .context()
+                        .recentWrites()
+                        .ofLanding(template.table().notes().joint()));
         return _ -> true;
     }
 

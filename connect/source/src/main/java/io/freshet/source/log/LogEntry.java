@@ -1,13 +1,13 @@
 package io.freshet.source.log;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.core.codec.Since;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One command of a source's replicated group. Only whole transactions and seals take positions. */
 public sealed interface LogEntry {
@@ -19,7 +19,11 @@ public sealed interface LogEntry {
      * @param completes if given, the entry has only a joint transaction's held rows, and its others are at this position
      */
     @Tag(1)
-    record Commits(int[] ends, byte[] changes, List<Receipt> receipts, @Since(6) @Nullable Long completes) implements LogEntry {}
+    record Commits(
+            int[] ends,
+            byte[] changes,
+            List<Receipt> receipts,
+            @Since(6) @Nullable Long completes) implements LogEntry {}
 
     /**
      * Part of a big transaction, which has no effect until its {@link Seal}. There is one such transaction at a time,

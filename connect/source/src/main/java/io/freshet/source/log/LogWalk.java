@@ -18,7 +18,13 @@ public final class LogWalk {
      * @param positionOf gives the position of the transaction which ends at {@code ends[i]}
      * @param completes see {@link LogEntry.Commits}
      */
-    public record Span(IntToLongFunction positionOf, byte[] data, int[] ends, int from, int to, @Nullable Long completes) {
+    public record Span(
+            IntToLongFunction positionOf,
+            byte[] data,
+            int[] ends,
+            int from,
+            int to,
+            @Nullable Long completes) {
         public int start(int transaction) {
             return transaction == 0 ? 0 : ends[transaction - 1];
         }
@@ -100,8 +106,12 @@ public final class LogWalk {
                 long before = next.point().head() - commits.ends().length;
                 long last = Math.min(upto, next.point().head());
                 Span span = new Span(
-                        i -> before + i + 1, commits.changes(), commits.ends(), (int) (position - before), (int)
-                                (last - before), commits.completes());
+                        i -> before + i + 1,
+                        commits.changes(),
+                        commits.ends(),
+                        (int) (position - before),
+                        (int) (last - before),
+                        commits.completes());
                 position = last;
                 return span;
             }
@@ -111,7 +121,12 @@ public final class LogWalk {
                 int from = countUpTo(positions, position);
                 position = Math.min(upto, commits.head());
                 return new Span(
-                        i -> positions[i], commits.changes(), commits.ends(), from, countUpTo(positions, position), null);
+                        i -> positions[i],
+                        commits.changes(),
+                        commits.ends(),
+                        from,
+                        countUpTo(positions, position),
+                        null);
             }
             case LogEntry.Piece piece
             when sealPosition != NO_SEAL -> {

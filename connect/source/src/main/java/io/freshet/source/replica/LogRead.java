@@ -1,9 +1,7 @@
 package io.freshet.source.replica;
 
-import io.freshet.source.log.Changes;
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogWalk;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Table;
@@ -13,7 +11,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,11 @@ final class LogRead implements ActiveRead {
      * @param tables the ids of those that it changes
      * @param movedTo the position at which a detour's rows are shown
      */
-    private record Held(List<LogWalk.Span> spans, LongSet tables, @Nullable Long movedTo, ReadProtocol.LogRange rest) {}
+    private record Held(
+            List<LogWalk.Span> spans,
+            LongSet tables,
+            @Nullable Long movedTo,
+            ReadProtocol.LogRange rest) {}
 
     /** The way back to the rows that a landing completes. The landing's own follow them. */
     private record Detour(LogWalk walk, LogWalk.Span landing) {}
@@ -119,7 +123,9 @@ final class LogRead implements ActiveRead {
     }
 
     private static ReadProtocol.Chunk chunk(Held step, List<TableDef> tables) {
-        List<TableDef> filled = tables.stream().filter(table -> table.notes().filledAt() != null).toList();
+        List<TableDef> filled = tables.stream()
+                .filter(table -> table.notes().filledAt() != null)
+                .toList();
         List<ReadProtocol.Logged> transactions = new ArrayList<>();
         for (LogWalk.Span span : step.spans) {
             for (int i = span.from(); i < span.to(); i++) {
@@ -127,7 +133,8 @@ final class LogRead implements ActiveRead {
                 long position = span.positionOf().applyAsLong(i);
                 boolean isAhead = isAhead(changes, position, filled);
                 if (step.movedTo == null ? !isAhead : isAhead || span.completes() != null) {
-                    transactions.add(new ReadProtocol.Logged(Objects.requireNonNullElse(step.movedTo, position), changes));
+                    transactions.add(
+                            new ReadProtocol.Logged(Objects.requireNonNullElse(step.movedTo, position), changes));
                 }
             }
         }

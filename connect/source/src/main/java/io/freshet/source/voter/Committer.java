@@ -1,7 +1,7 @@
 package io.freshet.source.voter;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -147,7 +147,12 @@ final class Committer {
         List<TableDef> fences = fencesOf(job.workspace());
         fences.forEach(definitions::fence);
         if (!fences.isEmpty() && ClusterVersion.spoken() >= 6) {
-            fenceFilledTables(job.workspace(), fences.stream().filter(Committer::isJoint).map(TableDef::notes).toList());
+            fenceFilledTables(
+                    job.workspace(),
+                    fences.stream()
+                            .filter(Committer::isJoint)
+                            .map(TableDef::notes)
+                            .toList());
         }
         log.accept(submission.receipt(job.effects(), numbers));
         for (LastNumber last : numbers) {
@@ -200,11 +205,13 @@ final class Committer {
     void learn(TableDef table) {
         long joint = definitions.commits(table);
         if (joint != 0) {
-            land(context.database().tables().stream()
-                    .filter(each -> !each.isRetired())
-                    .map(each -> definitions.notes(each.id()))
-                    .filter(notes -> notes.joint() == joint)
-                    .toList(), filledAt(joint));
+            land(
+                    context.database().tables().stream()
+                            .filter(each -> !each.isRetired())
+                            .map(each -> definitions.notes(each.id()))
+                            .filter(notes -> notes.joint() == joint)
+                            .toList(),
+                    filledAt(joint));
         }
         definitions.learn(table);
     }

@@ -212,7 +212,8 @@ final class Proposer {
             return;
         }
         long flushedNanos = env.nanoTime();
-        LogEntry.Commits batch = new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts), completes);
+        LogEntry.Commits batch =
+                new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts), completes);
         completes = null;
         changes.clear();
         ends.clear();

@@ -1,6 +1,5 @@
 package io.freshet.source.voter;
 
-import java.util.Objects;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
@@ -10,6 +9,7 @@ import io.freshet.source.log.LastNumber;
 import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.List;
+import java.util.Objects;
 
 /** A writer's request, with its statements looked up. */
 record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> calls) {

@@ -1,11 +1,11 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.runtime.real.ProcessStop;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.Durably;
+import io.freshet.runtime.real.ProcessStop;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.freshet.gateway.query;
 
-import io.freshet.expr.Serial;
 import io.freshet.dataflow.OneShot;
 import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Job;
@@ -136,13 +136,16 @@ public final class CompiledQuery {
 
     /** The columns that ON CONFLICT reads of the row that is there. */
     private static BitSet presentColumns(Write.Upsert upsert) {
-        List<Expr> values = upsert.assignments().stream().map(Write.Assignment::value).toList();
-        return plus(Exprs.columns(upsert.where()), values).get(0, upsert.table().columns().size());
+        List<Expr> values =
+                upsert.assignments().stream().map(Write.Assignment::value).toList();
+        return plus(Exprs.columns(upsert.where()), values)
+                .get(0, upsert.table().columns().size());
     }
 
     /** What an upsert reads of those rows of its table that meet a condition. */
     Input.Table consultedBy(Write.Upsert write, Expr condition) {
-        return (Input.Table) input(new Leaf(new Plan.TableScan(write.table()), condition, presentColumns(write), Wanted.ALL));
+        return (Input.Table)
+                input(new Leaf(new Plan.TableScan(write.table()), condition, presentColumns(write), Wanted.ALL));
     }
 
     private CompiledQuery like(Bound.Select other, BitSet parameters) {

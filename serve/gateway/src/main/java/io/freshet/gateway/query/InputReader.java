@@ -1,7 +1,5 @@
 package io.freshet.gateway.query;
 
-import java.util.Optional;
-import io.freshet.plan.Write;
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -26,12 +24,14 @@ import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.Write;
 import io.freshet.plan.read.Conditions;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -93,9 +93,13 @@ final class InputReader {
         this.tables = only(Input.Table.class);
         this.upsert = Optional.ofNullable(query.upsert)
                 .filter(own -> !views.isEmpty()
-                        || tables.stream().anyMatch(table -> !table.source().equals(own.table().source())))
+                        || tables.stream()
+                                .anyMatch(table ->
+                                        !table.source().equals(own.table().source())))
                 .orElse(null);
-        this.consulted = upsert != null && (scope.insists() || query.isTriedOut()) ? List.of(query.consultedBy(upsert, Exprs.TRUE)) : List.of();
+        this.consulted = upsert != null && (scope.insists() || query.isTriedOut())
+                ? List.of(query.consultedBy(upsert, Exprs.TRUE))
+                : List.of();
         this.primary = choosePrimary();
     }
 

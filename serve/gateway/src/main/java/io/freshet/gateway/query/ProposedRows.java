@@ -71,7 +71,8 @@ final class ProposedRows implements RowSource {
     private Expr hasKeyOf(RowBatch.Cursor row) {
         List<Expr> tests = new ArrayList<>();
         for (int place : insert.table().primaryKey()) {
-            Expr column = new Expr.Column(place, insert.table().columns().get(place).type());
+            Expr column =
+                    new Expr.Column(place, insert.table().columns().get(place).type());
             Expr.Param parameter = (Expr.Param) insert.rows().getFirst().get(place);
             Datum value = Datum.decode(row.data(), RowFormat.skip(row.data(), row.offset(), parameter.index()));
             tests.add(new Expr.Compare(Comparison.EQUAL, column, new Expr.Literal(value, parameter.type())));

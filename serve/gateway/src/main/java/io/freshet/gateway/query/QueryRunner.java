@@ -51,14 +51,15 @@ public final class QueryRunner {
             Bindings bindings) {
         long start = cluster.env().nanoTime();
 
-        return of(cluster.env(), job, query, bindings)
-                .thenCompose(runner -> {
-                    InputReader reader = new InputReader(cluster, job, scope, system, query, bindings, runner.wanted()).under(names);
-                    return runner.open(reader).thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
-                            cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
-                            return new Answer(reader.agreeing(rows), momentOf(inputs));
-                        }));
-                });
+        return of(cluster.env(), job, query, bindings).thenCompose(runner -> {
+            InputReader reader =
+                    new InputReader(cluster, job, scope, system, query, bindings, runner.wanted()).under(names);
+            return runner.open(reader)
+                    .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
+                        cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
+                        return new Answer(reader.agreeing(rows), momentOf(inputs));
+                    }));
+        });
     }
 
     private CompletableFuture<List<Answer>> open(InputReader reader) {

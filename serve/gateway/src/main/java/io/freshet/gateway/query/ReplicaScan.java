@@ -19,7 +19,6 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.read.Conditions;
 import io.freshet.runtime.Timer;
 import io.freshet.source.Narrowing;
-import io.freshet.source.Operation;
 import io.freshet.source.SourceReader;
 import java.time.Duration;
 import java.util.List;

@@ -257,9 +257,11 @@ public final class Snapshot implements AutoCloseable {
                         .thenCompose(_ -> takeNow(job));
             }
             Catalog after = cluster.catalog();
-            // The moment may have a switch that has ended since without the rest of its transaction, or the other way round.
+            // The moment may have a switch that has ended since without the rest of its transaction, or the other way
+            // round.
             if (after.version() != named.catalog().version()
-                    && named.catalog().views().stream().anyMatch(view -> after.successor(view).isPresent())) {
+                    && named.catalog().views().stream()
+                            .anyMatch(view -> after.successor(view).isPresent())) {
                 return takeNow(job);
             }
             Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog(), after);

@@ -76,7 +76,8 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
                 endsOf(channel, server),
                 server.cluster().env().wallMicros(),
                 () -> settings.get(Setting.APPLICATION_NAME));
-        settle(new Session(server, new Inbox(channel, server.pauses().lookedNanos()), output, user, settings, activity));
+        settle(new Session(
+                server, new Inbox(channel, server.pauses().lookedNanos()), output, user, settings, activity));
     }
 
     void start() {
@@ -326,7 +327,8 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        session.inbox.noteEndOfRead(session.server.pauses().lookedNanos(), session.cluster.env().nanoTime());
+        session.inbox.noteEndOfRead(
+                session.server.pauses().lookedNanos(), session.cluster.env().nanoTime());
         if (!quick.isRunning() && !startsQuickCommit()) {
             session.inbox.announce();
         }

@@ -36,10 +36,12 @@ final class LastSeen {
      * @param lookedNanos when the loop is last known to have looked at its sockets before
      */
     void noteInput(long total, long lookedNanos, long now) {
-        if (lookedNanos - floodNanos > 0 || total - markBytes < Inbox.BACKLOG_BYTES) {
+        if (lookedNanos - floodNanos > 0) {
             seenNanos = lookedNanos;
             floodNanos = now;
             mark(lookedNanos);
+        } else if (total - markBytes < Inbox.BACKLOG_BYTES) {
+            seenNanos = lookedNanos;
         } else if (bytes - markBytes > MOST_STORED_BYTES) {
             seenNanos = markNanos;
             mark(lookedNanos);

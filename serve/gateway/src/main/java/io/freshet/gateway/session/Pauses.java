@@ -1,10 +1,10 @@
 package io.freshet.gateway.session;
 
 import io.freshet.gateway.activity.Liveliness;
-import org.jspecify.annotations.Nullable;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.runtime.Env;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Knows how long input may have lain in a loop's sockets, which is for as long as the loop was held up. */
 public final class Pauses {

@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import java.util.concurrent.TimeUnit;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.limit.Claim;
@@ -9,6 +8,7 @@ import io.freshet.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

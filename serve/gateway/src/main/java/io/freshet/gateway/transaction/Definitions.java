@@ -1,6 +1,5 @@
 package io.freshet.gateway.transaction;
 
-import java.util.Objects;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -343,7 +343,8 @@ public final class Definitions {
                     prepared.forget();
                     landed = Futures.all(fences.stream()
                             .filter(fence -> fence.joint() != null)
-                            .flatMap(fence -> changed.table(fence.table().id()).stream().map(table -> release(fence, table)))
+                            .flatMap(fence ->
+                                    changed.table(fence.table().id()).stream().map(table -> release(fence, table)))
                             .toList());
                     return altered.announce(job, changed, filled);
                 })
@@ -397,14 +398,17 @@ public final class Definitions {
     /** After the commit of a joint transaction, gives the position of its rows. If a failover has lost that, it gives a later one. */
     CompletableFuture<Long> land(Job job, String source) {
         return Futures.attempt(() -> job.await(landed))
-                .thenApply(told -> told.stream().mapToLong(Optional::orElseThrow).max().orElse(0))
+                .thenApply(told ->
+                        told.stream().mapToLong(Optional::orElseThrow).max().orElse(0))
                 .thenCompose(position -> position > 0
                         ? CompletableFuture.completedFuture(position)
-                        : cluster.summary(job, source).thenApply(summary -> summary.orElseThrow().head()))
+                        : cluster.summary(job, source)
+                                .thenApply(summary -> summary.orElseThrow().head()))
                 .exceptionally(_ -> {
                     throw new SqlException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the transaction was committed, but source \"" + source + "\" has yet to say at which position");
+                            "the transaction was committed, but source \"" + source
+                                    + "\" has yet to say at which position");
                 });
     }
 

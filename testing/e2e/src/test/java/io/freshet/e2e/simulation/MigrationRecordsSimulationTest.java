@@ -5,10 +5,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.source.SourceWriter;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
+import io.freshet.source.SourceWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,14 +206,18 @@ class MigrationRecordsSimulationTest {
             succeed(one, (view + "; INSERT INTO a.done VALUES (%1$d)").formatted(number));
         }
 
-        assertThat(answers).filteredOn(SqlClient.Answer::succeeded).extracting(SqlClient.Answer::value).containsOnly("0");
+        assertThat(answers)
+                .filteredOn(SqlClient.Answer::succeeded)
+                .extracting(SqlClient.Answer::value)
+                .containsOnly("0");
     }
 
     private void keepComparing(SqlClient reader, List<SqlClient.Answer> answers) {
-        reader.query("ROLLBACK; BEGIN READ ONLY; TABLE a.total; SELECT n - (SELECT max(id) FROM a.done) FROM v", answer -> {
-            answers.add(answer);
-            sim.after(ofMillis(10), () -> keepComparing(reader, answers));
-        });
+        reader.query(
+                "ROLLBACK; BEGIN READ ONLY; TABLE a.total; SELECT n - (SELECT max(id) FROM a.done) FROM v", answer -> {
+                    answers.add(answer);
+                    sim.after(ofMillis(10), () -> keepComparing(reader, answers));
+                });
     }
 
     private void keepInserting() {

@@ -3,12 +3,12 @@ package io.freshet.e2e.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.Node;
-import java.util.stream.Stream;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,8 +214,10 @@ class MixedReadsSimulationTest {
 
     @Test
     void anUpsertGoesByEveryPartOfItsKeys() {
-        change("CREATE TABLE a.pairs (v int, x numeric, y text, PRIMARY KEY (y, x)); INSERT INTO a.pairs VALUES (0, 1.0, 'a'), (0, 1.0, 'b')");
-        String upsert = "INSERT INTO a.pairs SELECT 5, k, '%s' FROM ones ON CONFLICT (x, y) DO UPDATE SET v = pairs.v + 1";
+        change(
+                "CREATE TABLE a.pairs (v int, x numeric, y text, PRIMARY KEY (y, x)); INSERT INTO a.pairs VALUES (0, 1.0, 'a'), (0, 1.0, 'b')");
+        String upsert =
+                "INSERT INTO a.pairs SELECT 5, k, '%s' FROM ones ON CONFLICT (x, y) DO UPDATE SET v = pairs.v + 1";
         succeed("TABLE ones");
         change("UPDATE a.pairs SET v = 1 WHERE y = 'a'");
 
@@ -226,11 +228,14 @@ class MixedReadsSimulationTest {
     @Test
     void aQueryStringOutlastsTheLagOfAnotherSourcesReplicas() {
         succeed("ROLLBACK");
-        List<Node> replicas = Stream.of("b-r1", "b-r2").map(name -> scenario.sim.node(name).instance(Node.class)).toList();
+        List<Node> replicas = Stream.of("b-r1", "b-r2")
+                .map(name -> scenario.sim.node(name).instance(Node.class))
+                .toList();
         replicas.forEach(replica -> replica.injectReplayLag(Duration.ofMillis(900)));
         repeatSlowly(other, BUMP + 1);
         repeatSlowly(SqlClient.patient(scenario.sim, gateways, "gateway-2"), "UPDATE b.one SET k = k + 1");
-        scenario.sim.after(Duration.ofSeconds(30), () -> replicas.forEach(replica -> replica.injectReplayLag(Duration.ZERO)));
+        scenario.sim.after(
+                Duration.ofSeconds(30), () -> replicas.forEach(replica -> replica.injectReplayLag(Duration.ZERO)));
         block.waiting(Duration.ofSeconds(40));
 
         succeed("BEGIN; INSERT INTO a.notes " + JOINED + "1; COMMIT");
