@@ -10,4 +10,7 @@ Script: `wrong/write-joins-a-table-with-an-older-view`. Found by a model testing
 
 **Test.** `MixedReadsSimulationTest.aWriteNeverJoinsATableWithAnOlderViewOfItsSource`.
 
-**Cost.** Such a statement takes a moment, so it needs the controller and waits for the view. In a block it can give `40001`. Not timed.
+**Cost.** Such a statement takes a moment, so it waits for the view. In a block it can give `40001`. Not timed.
+
+A model testing the fix noted that such writes had stopped going on without the controller. The view's own frontier now stands in for the moment while that is away.
+If the table's rows have changed since, or an upsert's view doesn't read the written source, the answer is still `57P03`.

@@ -215,6 +215,9 @@ final class InputReader {
             }
             PrimaryAtMoment agreement = new PrimaryAtMoment(
                     cluster, job, scope, beside.stream().map(this::readOf).toList());
+            if (reads == 1 && shared == null && goesByItsView()) {
+                return openAll(fromPrimary, null).thenCompose(answers -> agreeWithView(answers, agreement));
+            }
             Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
             CompletableFuture<List<Answer>> opened = snapshot.read(
                     job,
@@ -239,6 +242,22 @@ final class InputReader {
                     }));
             return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
         });
+    }
+
+    /** Without the controller, the frontier of one view will do for a moment, if it has the written source. */
+    private boolean goesByItsView() {
+        return primary != null
+                && views.size() == 1
+                && views.getFirst().view().sources().contains(primary)
+                && !scope.insists()
+                && !cluster.controller().isConnected();
+    }
+
+    private CompletableFuture<List<Answer>> agreeWithView(List<Answer> answers, PrimaryAtMoment agreement) {
+        Moment moment =
+                Check.notNull(answers.get(inputs.indexOf(views.getFirst())).moment(), "a view's moment");
+        answeredAt = moment;
+        return agreement.check(moment).thenApply(_ -> answers);
     }
 
     /** The query's rows, which fail with 40001 unless those that an upsert finds under their keys are as they were at the moment. */

@@ -241,6 +241,28 @@ class MixedReadsSimulationTest {
         succeed("BEGIN; INSERT INTO a.notes " + JOINED + "1; COMMIT");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO a.notes SELECT v - sum FROM a.kept, total WHERE id = 1 RETURNING n",
+                "INSERT INTO a.kept SELECT 1, sum FROM total ON CONFLICT (id) DO UPDATE SET v = kept.v - excluded.v RETURNING v"
+            })
+    void withoutTheControllerAWriteJoinsAViewWithRowsThatHaveNotChanged(String gap) {
+        succeed("ROLLBACK");
+        change("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM a.kept");
+        succeed("TABLE total");
+        scenario.sim
+                .config()
+                .names(Role.CONTROLLER)
+                .forEach(name -> scenario.sim.node(name).kill());
+        scenario.sim.runFor(Duration.ofSeconds(2));
+        change("INSERT INTO a.notes VALUES (7)");
+
+        assertThat(succeed(gap)).isEqualTo("0");
+        change(BUMP + 1);
+        assertThat(block.run(gap).state()).isEqualTo("57P03");
+    }
+
     private void repeatSlowly(SqlClient client, String sql) {
         client.query(sql, _ -> scenario.sim.after(Duration.ofMillis(50), () -> repeatSlowly(client, sql)));
     }
