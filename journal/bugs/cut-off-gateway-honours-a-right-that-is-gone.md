@@ -22,3 +22,7 @@
 **Cost.** While a gateway is paused or cut off, or its machine is silent, such a statement takes 5 s and fails, though it has been committed. That includes dropping or renaming a table or view that an ordinary role could use, so a `dbt run` with grants fails for as long. A cluster with only superusers is not affected. A gateway that has crashed now costs no wait, where it cost 5 s. The leader compares the catalogs at each change.
 
 **Left.** A firewall that answers for a live gateway with a refusal makes it look ended.
+
+## A second try that succeeded
+
+A model testing the fix sent `OWNER TO` again, and `REASSIGN OWNED` within a block, and both succeeded beside the cut-off gateway (`security/second-try-succeeds-while-a-gateway-honours-the-old-right`). A second try had been given a revocation of nothing, but only if it was its whole transaction, since DDL limits the rows that one may write. Now the transaction only notes it, and `Enforcement` waits after the commit. That costs one more commit at the controller. `takingRightsSucceedsOnlyOnceEveryGatewayHasHeard` has the cases.

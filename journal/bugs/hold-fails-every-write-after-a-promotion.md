@@ -11,3 +11,5 @@
 **Test.** `HoldTest.theSequenceIsLoggedEvenIfAnEarlierReleaseMadeIt`. The script needs PostgreSQL 17.
 
 **Cost.** Arming and disarming are each a small commit in the primary's log, at most about seven a second, and only while holds are needed. They wait for no standby.
+
+**A bug of the fix.** To make the sequence logged needs a moment with no writer on any table, and that came first. So one long transaction kept a new table from its trigger, as a model testing the fix found (`promise/hold-of-the-last-release-cannot-be-mended-under-load`). It now comes last, and a notice says if it failed. `HoldTest` has that too.

@@ -19,3 +19,7 @@
 ## The position of an asynchronous commit
 
 The manual told users to take `pg_current_wal_lsn()`, and admitted that it is too early after an asynchronous commit. `pg_current_wal_insert_lsn()` never is. But it can point just behind a page's header, where no record ends, and on an idle server a read would wait for ever. A gateway now takes such a position for the page's start, and the manual has that function. `PostgresWaitsTest.thePositionOfAnAsynchronousCommitReadsItEvenAtAPagesHeader` shows it.
+
+## A gateway's first read
+
+Each of a gateway's loops connects to a source's leader at its first use, so its first read had heard of no such positions. A model testing the fix found that (`wrong/first-min-frontier-on-a-gateway-misses-a-write-after-a-failover`). That read now waits for the leader's first report, though for 2 s at most, since views must be readable without capture. `PostgresRestoresTest` asks a second gateway.

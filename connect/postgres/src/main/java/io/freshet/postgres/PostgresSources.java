@@ -101,7 +101,7 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public void setHold(PostgresSourceDef source, @Nullable String owner, boolean installed) {
+    public List<String> setHold(PostgresSourceDef source, @Nullable String owner, boolean installed) {
         PostgresSourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
         if (owner != null && !isAmong(server, source.servers())) {
             throw new SqlException(
@@ -109,16 +109,18 @@ public final class PostgresSources implements SourceAdmin {
                     "the URL after USING leads to another database than that of source \"" + source.name() + "\"");
         }
         Hold hold = Hold.of(source, config);
+        List<String> notices = new ArrayList<>();
         try {
             on(server, TIMEOUT, session -> {
                 if (installed) {
-                    hold.install(
+                    notices.addAll(hold.install(
                             session,
-                            Publication.describe(session, source.publication()).layout());
+                            Publication.describe(session, source.publication()).layout()));
                 } else {
                     hold.remove(session);
                 }
             });
+            return notices;
         } catch (SQLException e) {
             boolean denied = SqlState.INSUFFICIENT_PRIVILEGE.code().equals(e.getSQLState());
             throw new SqlException(new SqlError(

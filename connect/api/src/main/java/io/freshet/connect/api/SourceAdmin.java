@@ -26,11 +26,11 @@ public interface SourceAdmin {
     List<String> remove(PostgresSourceDef source);
 
     /**
-     * Installs or removes the hold on the primary.
+     * Installs or removes the hold on the primary, and gives notices.
      *
      * @param owner the URL of a role that may do so, for this once; null for the source's own
      */
-    void setHold(PostgresSourceDef source, @Nullable String owner, boolean installed);
+    List<String> setHold(PostgresSourceDef source, @Nullable String owner, boolean installed);
 
     /**
      * What the names mean on the primary now. If several servers say that they are one, all must agree.

@@ -115,7 +115,7 @@ public record Hold(PostgresSourceDef source, long owner) {
 
     /** An earlier release's sequence is unlogged. On some servers a promotion spoils such a one, and each trigger would then fail. */
     private static final String LOGGING = """
-            SELECT format('ALTER SEQUENCE %%s SET LOGGED', oid::regclass) FROM pg_class WHERE oid = '%s'::regclass AND relpersistence = 'u'""";
+            SELECT format('ALTER SEQUENCE %%s SET LOGGED', oid::regclass) FROM pg_class WHERE oid = %s AND relpersistence = 'u'""";
 
     private static final String TRIGGERS = """
             SELECT tgrelid, tgrelid::regclass, proname, tgname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
@@ -194,9 +194,9 @@ public record Hold(PostgresSourceDef source, long owner) {
 
     /**
      * Installs the hold, or extends it to the tables that lack it. Each table is locked alone, for an instant. If a first installation
-     * fails, what it has made is removed.
+     * fails, what it has made is removed. It gives notices.
      */
-    public void install(Session primary, Layout layout) throws SQLException, InterruptedException {
+    public List<String> install(Session primary, Layout layout) throws SQLException, InterruptedException {
         String tables =
                 Session.oids(layout.tables().stream().map(Layout.Table::oid).toList());
         List<String> forbidden = primary.all(FORBIDDEN.formatted(tables, schema()), row -> row.getString(1));
@@ -229,6 +229,21 @@ public record Hold(PostgresSourceDef source, long owner) {
         }
         primary.execute("BEGIN; " + TAKE.formatted(schema()));
         grantAndCommit(primary, tables);
+        return makeLogged(primary);
+    }
+
+    /** Each writer locks the sequence until it commits, so one long transaction on any table prevents this. */
+    private List<String> makeLogged(Session primary) throws SQLException, InterruptedException {
+        for (String statement : primary.all(LOGGING.formatted(sequence()), row -> row.getString(1))) {
+            try {
+                persist(primary, statement);
+            } catch (SQLException e) {
+                return List.of(
+                        "the hold is installed, but its sequence is still unlogged (" + Sessions.describe(e)
+                                + "), which can make writes fail after a promotion: run INSTALL HOLD again as its owner, when no long transaction is open");
+            }
+        }
+        return List.of();
     }
 
     private void grantAndCommit(Session primary, String tables) throws SQLException {
@@ -255,9 +270,6 @@ public record Hold(PostgresSourceDef source, long owner) {
             }
         }
         String sequence = primary.one("SELECT " + sequence(), row -> row.getString(1));
-        for (String statement : primary.all(LOGGING.formatted(sequence), row -> row.getString(1))) {
-            ifAllowed(primary, statement);
-        }
         String guard = primary.one(GUARD.formatted(sequence), row -> row.getString(1));
         List<Trigger> triggers = triggers(primary);
         if (triggers.stream().anyMatch(trigger -> trigger.function().equals(SHARED_FUNCTION))) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,32 @@ class HoldTest {
                     "ALTER SEQUENCE %s SET UNLOGGED".formatted(session.<String>one(sequence, row -> row.getString(1))));
             hold.install(session, Publication.describe(session, "p").layout());
             assertThat(session.all(sequence, _ -> true)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aWriterThatKeepsTheSequenceUnloggedKeepsNoNewTableFromTheHold() throws Exception {
+        Hold hold = holdFor("busy_source");
+        PostgresServer postgres = PostgresServer.shared();
+        try (Session session = new Session(postgres.newDatabase(), _ -> {});
+                Session job = new Session(
+                        DriverManager.getConnection(
+                                postgres.jdbcUrl(session.one("SELECT current_database()", row -> row.getString(1)))),
+                        _ -> {})) {
+            session.execute(
+                    "CREATE ROLE busy_source; CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES");
+            hold.install(session, Publication.describe(session, "p").layout());
+            String sequence =
+                    session.one("SELECT oid::regclass FROM pg_class WHERE relname = 'armed'", row -> row.getString(1));
+            session.execute("ALTER SEQUENCE " + sequence + " SET UNLOGGED; CREATE TABLE added (id int PRIMARY KEY)");
+            job.execute("BEGIN; INSERT INTO t VALUES (1)");
+
+            assertThat(hold.install(session, Publication.describe(session, "p").layout()))
+                    .singleElement()
+                    .asString()
+                    .contains("still unlogged");
+
+            assertThat(session.all("SELECT FROM pg_trigger", _ -> true)).hasSize(2);
         }
     }
 

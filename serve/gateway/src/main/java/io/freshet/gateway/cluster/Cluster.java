@@ -161,6 +161,17 @@ public final class Cluster {
                         : Futures.againAfter(job.sleep(START_POLL)));
     }
 
+    /** Waits for what {@link #minFrontier} must know of the PostgreSQL sources that the settings name. */
+    public CompletableFuture<Done> awaitFirstReports(Job job, Settings settings) {
+        return settings.minFrontier().sources().isEmpty()
+                ? Futures.done()
+                : Futures.repeat(() -> settings.minFrontier().sources().stream()
+                                .flatMap(source -> catalog().followed(source).stream())
+                                .anyMatch(source -> capture(source).awaitsFirstReport())
+                        ? Futures.againAfter(job.sleep(START_POLL))
+                        : Futures.stop());
+    }
+
     /**
      * The frontier that a session's reads must reflect.
      *

@@ -44,26 +44,31 @@ final class ViewRoutes {
         this.feeds = feeds;
     }
 
+    private CompletableFuture<ViewRequest> request(Job job, Exchange exchange, String name, User user) {
+        return ViewRequest.parse(job, exchange, cluster, name, user)
+                .thenCompose(request ->
+                        cluster.awaitFirstReports(job, request.settings()).thenApply(_ -> request));
+    }
+
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
         return cluster.withCurrentCatalog(
                         job,
-                        () -> ViewRequest.parse(job, exchange, cluster, name, user)
-                                .thenCompose(request -> {
-                                    CompletableFuture<ViewRows> read = cluster.stoppedReads()
-                                            .watch(
-                                                    request.view(),
-                                                    job.await(cluster.mirror()
-                                                            .read(
-                                                                    request.view(),
-                                                                    request.filter(),
-                                                                    cluster.atLeast(
-                                                                            request.terms()
-                                                                                    .premises(),
-                                                                            cluster.minFrontier(request.settings())))));
-                                    return cluster.failingRows()
-                                            .name(job, user, List.of(request.view()), read)
-                                            .thenApply(rows -> contents(request, rows));
-                                }))
+                        () -> request(job, exchange, name, user).thenCompose(request -> {
+                            CompletableFuture<ViewRows> read = cluster.stoppedReads()
+                                    .watch(
+                                            request.view(),
+                                            job.await(cluster.mirror()
+                                                    .read(
+                                                            request.view(),
+                                                            request.filter(),
+                                                            cluster.atLeast(
+                                                                    request.terms()
+                                                                            .premises(),
+                                                                    cluster.minFrontier(request.settings())))));
+                            return cluster.failingRows()
+                                    .name(job, user, List.of(request.view()), read)
+                                    .thenApply(rows -> contents(request, rows));
+                        }))
                 .thenCompose(contents -> send(job, exchange, contents, user));
     }
 
@@ -111,25 +116,23 @@ final class ViewRoutes {
     CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user, Consumer<Catalog> login) {
         return cluster.withCurrentCatalog(
                         job,
-                        () -> ViewRequest.parse(job, exchange, cluster, name, user)
-                                .thenCompose(request -> {
-                                    SubscriptionRequest subscription = new SubscriptionRequest(
-                                            request.view(),
-                                            request.filter(),
-                                            request.terms().resumed(request.after(), cluster),
-                                            cluster.atLeast(
-                                                    request.terms().premises(),
-                                                    cluster.minFrontier(request.settings())),
-                                            request.settings().progressInterval());
-                                    CompletableFuture<Feed> opened =
-                                            feeds.open(job, user, login, subscription, request.terms(), lag -> {
-                                                if (exchange.hasBegun()) {
-                                                    exchange.body().write(Events.lag(lag));
-                                                    exchange.body().flush();
-                                                }
-                                            });
-                                    return cluster.failingRows().name(job, user, List.of(request.view()), opened);
-                                }))
+                        () -> request(job, exchange, name, user).thenCompose(request -> {
+                            SubscriptionRequest subscription = new SubscriptionRequest(
+                                    request.view(),
+                                    request.filter(),
+                                    request.terms().resumed(request.after(), cluster),
+                                    cluster.atLeast(
+                                            request.terms().premises(), cluster.minFrontier(request.settings())),
+                                    request.settings().progressInterval());
+                            CompletableFuture<Feed> opened =
+                                    feeds.open(job, user, login, subscription, request.terms(), lag -> {
+                                        if (exchange.hasBegun()) {
+                                            exchange.body().write(Events.lag(lag));
+                                            exchange.body().flush();
+                                        }
+                                    });
+                            return cluster.failingRows().name(job, user, List.of(request.view()), opened);
+                        }))
                 .thenCompose(feed -> stream(job, exchange, feed));
     }
 

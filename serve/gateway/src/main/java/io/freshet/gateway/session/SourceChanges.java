@@ -60,10 +60,8 @@ final class SourceChanges {
                                 List.of()));
             case SourceStatement.SetHold(boolean installed, String owner) ->
                 // It can't be called back, so a cancel must not be answered while it may yet take effect.
-                job.offloadToTheEnd(() -> {
-                    servers.setHold(source.get(), owner, installed);
-                    return Done.DONE;
-                });
+                job.offloadToTheEnd(() -> servers.setHold(source.get(), owner, installed))
+                        .thenAccept(notices -> notices.forEach(session::notice));
             case SourceStatement.Reattach _ -> throw new IllegalStateException("REATTACH only changes the catalog");
             case SourceStatement.Drop _ -> {
                 transaction.define(bound.changes());

@@ -143,6 +143,7 @@ final class StatementRunner {
                         .thenCompose(execution -> run(job, invocation.statement(), execution));
         return session.transactions
                 .settle(job)
+                .thenCompose(_ -> session.cluster.awaitFirstReports(job, session.settings))
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.Modify
                         ? InlinedNames.confirm(session, job, planned)
                         : Futures.done())
@@ -173,8 +174,7 @@ final class StatementRunner {
                 new ZoneNotice(session, job, text)
                         .giveFor(define)
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
-                        .thenApply(checked ->
-                                writes.define(SecondTries.awaiting(checked, session.transactions.current())));
+                        .thenApply(writes::define);
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);

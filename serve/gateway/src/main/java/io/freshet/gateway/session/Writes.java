@@ -151,6 +151,7 @@ final class Writes {
             }
         }
         transaction.define(define.guarded()).forEach(session::notice);
+        transaction.enforcement().note(define, transaction.catalog());
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
     }

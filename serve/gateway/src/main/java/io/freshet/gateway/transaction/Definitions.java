@@ -357,16 +357,8 @@ public final class Definitions {
         prepared.withdraw();
     }
 
-    /** Call it last of all. The commit stands, but its client must not take a right for gone that a gateway still honours. */
-    void requireEnforced() {
-        if (!unreached.isEmpty()) {
-            throw new SqlError(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the transaction was committed, but " + String.join(", ", unreached)
-                                    + " could not be reached, and may still go by the old rights",
-                            "They apply there once it reaches the controller. Stop it to be sure: after a restart it lets no role in until then.")
-                    .toException();
-        }
+    List<String> unreached() {
+        return unreached;
     }
 
     /** Left to the source, each fence would keep others waiting for seconds. */
@@ -418,7 +410,7 @@ public final class Definitions {
         return changeCatalog(cluster, job, changes, id, _ -> {});
     }
 
-    private static CompletableFuture<Catalog> changeCatalog(
+    static CompletableFuture<Catalog> changeCatalog(
             Cluster cluster,
             Job job,
             List<CatalogChange> changes,

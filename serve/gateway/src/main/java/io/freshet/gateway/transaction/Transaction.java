@@ -46,6 +46,7 @@ public final class Transaction implements ReadScope {
     private final Settings settings;
     private final SourceWork sources;
     private final ContestedReads contested;
+    private final Enforcement enforcement = new Enforcement();
     private final long nowMicros;
     final long begunNanos;
 
@@ -411,6 +412,10 @@ public final class Transaction implements ReadScope {
         return sources.target() != null || definitions != null;
     }
 
+    public Enforcement enforcement() {
+        return enforcement;
+    }
+
     SourceWork sources() {
         return sources;
     }
@@ -431,12 +436,8 @@ public final class Transaction implements ReadScope {
                 }))
                 .thenCompose(_ ->
                         definitions == null || written.tables().isEmpty() ? Futures.done() : land(job, definitions))
-                .thenApply(done -> {
-                    if (definitions != null) {
-                        definitions.requireEnforced();
-                    }
-                    return done;
-                })
+                .thenCompose(_ ->
+                        enforcement.require(cluster, job, definitions == null ? List.of() : definitions.unreached()))
                 .whenComplete((_, failure) -> {
                     if (failure == null && (source != null || definitions != null)) {
                         job.markCommitted();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +23,7 @@ class PostgresRestoresTest {
     /** The copy is older than the source, so it has no slot, and its log passes the old head before Freshet sees it. */
     @ParameterizedTest
     @ValueSource(strings = {"kept_log", "recycled_log", "only_snapshot"})
-    void aRestoreThatLosesTheSlotTooStopsTheSourceUntilAnOperatorAcceptsIt(String name) {
+    void aRestoreThatLosesTheSlotTooStopsTheSourceUntilAnOperatorAcceptsIt(String name) throws SQLException {
         try (PostgresCluster servers = new PostgresCluster();
                 Following source = alone(name, servers)) {
             PostgresServer server = servers.primary();
@@ -55,6 +57,15 @@ class PostgresRestoresTest {
                                     + "'",
                             "TABLE " + name + "_v"))
                     .hasMessageStartingWith("57014");
+            try (Connection unasked = Following.freshet().connect(2)) {
+                assertThatThrownBy(() -> Following.rows(
+                                unasked,
+                                "SET statement_timeout = '1s'",
+                                "SET freshet.min_frontier = '%s:%d'"
+                                        .formatted(name, Long.parseLong(source.status("head")) - 1000),
+                                "TABLE " + name + "_v"))
+                        .hasMessageContaining("statement timeout");
+            }
 
             run("ALTER SOURCE " + name + " RESYNC");
             insertAndCheck(source, 12);

@@ -71,6 +71,9 @@ class StaleCatalogSimulationTest {
                 "REVOKE ALL ON a.t FROM leaver",
                 "ALTER ROLE leaver NOLOGIN",
                 "DROP VIEW IF EXISTS shown",
+                "BEGIN; DROP VIEW IF EXISTS shown; COMMIT",
+                "ALTER VIEW owned OWNER TO freshet",
+                "BEGIN; REASSIGN OWNED BY other TO freshet; COMMIT",
                 "CREATE OR REPLACE VIEW shown AS SELECT id FROM a.t WHERE false"
             })
     void takingRightsSucceedsOnlyOnceEveryGatewayHasHeard(String taking) {
@@ -80,7 +83,8 @@ class StaleCatalogSimulationTest {
         SqlClient admin = SqlClient.patient(sim, new SqlGateways(scenario), "gateway-1");
         assertThat(admin.run("""
                                 CREATE USER leaver; CREATE USER other; GRANT ALL ON a.t TO leaver;
-                                CREATE VIEW shown AS SELECT id FROM a.t; GRANT SELECT ON shown TO other""").state()).isNull();
+                                CREATE VIEW shown AS SELECT id FROM a.t; GRANT SELECT ON shown TO other;
+                                CREATE VIEW owned AS SELECT 1; ALTER VIEW owned OWNER TO other""").state()).isNull();
         sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
 
         for (int tries = 0; tries < 2; tries++) {

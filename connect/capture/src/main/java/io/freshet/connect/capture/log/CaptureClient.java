@@ -26,13 +26,17 @@ public final class CaptureClient {
     private static final int PAGE_BYTES = 8192;
     private static final Set<Long> HEADER_BYTES = Set.of(24L, 40L);
 
+    private static final Duration FIRST_REPORT_PATIENCE = Duration.ofSeconds(2);
+
     private final Env env;
+    private final long startNanos;
     private final Runnable onStatus;
     private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
     private final Map<Long, Consumer<Verdict>> judging = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private @Nullable SourceStatus status;
     private SourceStatus.@Nullable Reused reused;
+    private boolean hasHeard;
     private long nextId;
 
     public CaptureClient(Env env, PostgresSourceDef source) {
@@ -41,6 +45,7 @@ public final class CaptureClient {
 
     public CaptureClient(Env env, PostgresSourceDef source, Runnable onStatus) {
         this.env = env;
+        this.startNanos = env.nanoTime();
         this.onStatus = onStatus;
         this.link = CaptureProtocol.connect(env, source, new Session());
     }
@@ -48,6 +53,11 @@ public final class CaptureClient {
     /** What the leader last said, or null if none answers. */
     public @Nullable SourceStatus status() {
         return link.isResponsive() ? status : null;
+    }
+
+    /** Whether it is so new that a leader's first report may be on its way. */
+    public boolean awaitsFirstReport() {
+        return !hasHeard && env.nanoTime() - startNanos < FIRST_REPORT_PATIENCE.toNanos();
     }
 
     /**
@@ -106,6 +116,7 @@ public final class CaptureClient {
         public void onMessage(CaptureProtocol.Reply reply) {
             switch (reply) {
                 case CaptureProtocol.Reported reported -> {
+                    hasHeard = true;
                     status = reported.status();
                     reused = reported.status().reused() == null
                             ? reused

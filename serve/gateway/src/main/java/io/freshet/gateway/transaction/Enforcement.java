@@ -1,0 +1,66 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Premise;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.Roles;
+import io.freshet.sql.bound.Bound;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps a transaction's client from taking a right for gone that a gateway still honours. A statement that took one away stands even if
+ * it failed for want of a gateway. Sent again, it finds nothing to do, and must still not succeed before every gateway has heard.
+ */
+public final class Enforcement {
+    private static final Pattern MAY_NARROW = Pattern.compile(
+            "(ALTER|DROP) (TABLE|(MATERIALIZED )?VIEW|FUNCTION|SCHEMA|OWNED)|CREATE (VIEW|FUNCTION)|REASSIGN OWNED");
+
+    /** The controller waits for the gateways at any revocation, even that of a role which doesn't exist. */
+    private static final CatalogChange WAIT = new CatalogChange.ChangeRole(new RoleChange.Drop(Long.MIN_VALUE));
+
+    private boolean mayBeSecondTry;
+
+    Enforcement() {}
+
+    public void note(Bound.Define define, Catalog catalog) {
+        mayBeSecondTry |= define.changes().stream().allMatch(Premise.class::isInstance)
+                && MAY_NARROW.matcher(define.tag()).matches()
+                && catalog.roles().all().stream().anyMatch(role -> !role.superuser() && role.id() != Roles.PUBLIC.id());
+    }
+
+    /**
+     * Call it last of all. It fails with 40003, though the commit stands.
+     *
+     * @param unreached the gateways that may still honour a right which this commit has taken away
+     */
+    CompletableFuture<Done> require(Cluster cluster, Job job, List<String> unreached) {
+        if (!mayBeSecondTry || !unreached.isEmpty()) {
+            return requireNone(unreached);
+        }
+        List<String> still = new ArrayList<>();
+        return Futures.attempt(() -> Definitions.changeCatalog(cluster, job, List.of(WAIT), null, still::addAll))
+                .handle((_, failure) -> failure == null || !still.isEmpty() ? still : List.of("some gateway"))
+                .thenCompose(Enforcement::requireNone);
+    }
+
+    private static CompletableFuture<Done> requireNone(List<String> unreached) {
+        return unreached.isEmpty()
+                ? Futures.done()
+                : CompletableFuture.failedFuture(new SqlError(
+                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "the transaction was committed, but " + String.join(", ", unreached)
+                                        + " could not be reached, and may still go by the old rights",
+                                "They apply there once it reaches the controller. Stop it to be sure: after a restart it lets no role in until then.")
+                        .toException());
+    }
+}
