@@ -19,3 +19,5 @@ I also made `~/.postgresql/root.crt` count under `sslmode=prefer`, and took that
 **Test.** `ServerCertificatesTest` has a real server show 21 chains to `psql` and to Freshet. `UrlsTest` has the negotiation.
 
 **Cost.** A second validation for each connection. A source or sink whose `sslrootcert` has only an intermediate, or whose chain has a small key or SHA-1, stops connecting until that is mended.
+
+**Later.** A model testing the fix found that a self-signed server's key usage went unchecked, since Java checks nothing of an anchor. The test has that now. It also found that a root which is signed with MD5 is refused, though libpq takes it. That comes of putting the root into the path, and was left.

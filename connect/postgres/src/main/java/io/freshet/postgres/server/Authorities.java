@@ -38,6 +38,9 @@ public final class Authorities extends X509ExtendedTrustManager {
     private static final String FOR_SERVERS = "1.3.6.1.5.5.7.3.1";
     private static final int LEAST_KEY_BITS = 2048;
 
+    /** The bits of digitalSignature, keyEncipherment and keyAgreement. */
+    private static final List<Integer> HANDSHAKE_USES = List.of(0, 2, 4);
+
     private final PKIXBuilderParameters rules;
 
     /** It knows what a handshake asks of a key, and the host's name if the caller wants that checked. */
@@ -139,6 +142,11 @@ public final class Authorities extends X509ExtendedTrustManager {
             chain.add(found.getTrustAnchor().getTrustedCert());
             CertPathValidator.getInstance("PKIX")
                     .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), rules);
+            boolean[] uses = sent[0].getKeyUsage();
+            require(
+                    uses == null || HANDSHAKE_USES.stream().anyMatch(use -> uses[use]),
+                    sent[0],
+                    "a key that is not for handshakes");
             for (X509Certificate each : chain) {
                 List<String> purposes = each.getExtendedKeyUsage();
                 require(purposes == null || purposes.contains(FOR_SERVERS), each, "other purposes than a server's");

@@ -36,6 +36,7 @@ class ServerCertificatesTest {
             new root root /CN=root $AUTHORITY; new mid root /CN=mid $AUTHORITY; leaf good mid /CN=db $HERE
             new alone mid /CN=db $HERE
             new own own /CN=own $HERE; new ownOld ownOld /CN=ownOld $HERE $PAST
+            new signer signer /CN=signer "$HERE -addext keyUsage=keyCertSign"
             new old old /CN=old $AUTHORITY $PAST; leaf underOld old /CN=db $HERE
             new midOld root /CN=midOld $AUTHORITY $PAST; leaf underMidOld midOld /CN=db $HERE
             new flat flat /CN=flat $AUTHORITY,pathlen:0; new deep flat /CN=deep $AUTHORITY; leaf tooDeep deep /CN=db $HERE
@@ -83,6 +84,7 @@ class ServerCertificatesTest {
             false, good, bundle, sslcrl=~mid.crl
             false, good, root, sslcrldir=~empty
             false, ownOld, ownOld,
+            false, signer, signer,
             false, underOld, rolled,
             false, underMidOld, stale,
             false, tooDeep, flat,
