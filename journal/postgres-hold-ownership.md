@@ -26,5 +26,6 @@ Now the privileges are checked first, `take()` comes last, and a first installat
 
 ## What is left
 
-A superuser may extend another role's hold to a table on which that role has no `TRIGGER`. That function stays the superuser's. If it then passes to a third role, that table's commits go on without the hold, until a superuser runs `INSTALL HOLD` again and so takes it back (`HoldTest`).
+A superuser may extend another role's hold to a table on which that role has no `TRIGGER`. That function stays the superuser's. If it then passes to a third role, that table's commits go on without the hold.
+We once had `INSTALL HOLD` take such a function back. That made the other role's body run as the superuser, as a model testing it found (`security/installing-the-hold-gives-a-roles-function-to-a-superuser`), so it was undone.
 A gate of release 0.2.0 is a table, and keeps its grants until `REMOVE HOLD`.

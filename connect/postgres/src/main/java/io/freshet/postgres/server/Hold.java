@@ -133,12 +133,6 @@ public record Hold(PostgresSourceDef source, long owner) {
                 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = p.oid AND NOT has_table_privilege(relowner, tgrelid, 'TRIGGER'))
             ) objects(what, owner) WHERE oid = '%1$s.gate'::regclass AND owner <> relowner""";
 
-    /** A trigger's function that has passed to a role which can't reach the gate holds nothing, so the installer takes it back. */
-    private static final String RECOVERIES = """
-            SELECT format('ALTER FUNCTION %%s OWNER TO CURRENT_USER', oid::regprocedure) FROM pg_proc
-            WHERE pronamespace = '%s'::regnamespace AND NOT has_table_privilege(proowner, '%<s.gate', 'UPDATE')
-              AND pg_has_role(proowner, 'USAGE')""";
-
     private static final String FORBIDDEN = """
             SELECT oid::regclass FROM pg_class c WHERE oid = ANY (%s) AND NOT has_table_privilege(oid, 'TRIGGER')
               AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, '%s_'))""";
@@ -251,7 +245,6 @@ public record Hold(PostgresSourceDef source, long owner) {
             primary.execute(
                     "DO " + Session.literal("BEGIN " + handover + "; EXCEPTION WHEN insufficient_privilege THEN END"));
         }
-        executeEach(primary, RECOVERIES.formatted(schema()));
         String roles = source.servers().stream()
                 .map(server -> Session.identifier(server.user()))
                 .distinct()

@@ -153,23 +153,19 @@ class HoldTest {
     }
 
     @Test
-    void installingAgainTakesBackAFunctionThatHasPassedToAThirdRole() throws Exception {
+    void aSuperuserWhoInstallsAgainTakesOverNobodysFunction() throws Exception {
         Hold hold = holdFor("passed_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
-            session.execute("""
-                    CREATE ROLE passed_source; CREATE ROLE passed_owner; CREATE ROLE passed_third;
-                    GRANT CREATE ON DATABASE %s TO passed_owner; CREATE PUBLICATION p;
-                    SET ROLE passed_owner""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
-            hold.install(session, Publication.describe(session, "p").layout());
-            session.execute("RESET ROLE; CREATE TABLE t (id int PRIMARY KEY); ALTER PUBLICATION p ADD TABLE t");
+            session.execute("CREATE ROLE passed_source; CREATE ROLE passed_third; CREATE PUBLICATION p");
             Layout layout = Publication.describe(session, "p").layout();
             hold.install(session, layout);
-            String function = session.one("SELECT tgfoid::regproc FROM pg_trigger", row -> row.getString(1));
-            session.execute("ALTER FUNCTION " + function + " OWNER TO passed_third");
+            String who = hold.schema() + ".who()";
+            session.execute("CREATE FUNCTION " + who + " RETURNS text SECURITY DEFINER RETURN current_user");
+            session.execute("ALTER FUNCTION " + who + " OWNER TO passed_third");
 
             hold.install(session, layout);
 
-            assertThat(writeLocksTheGate(session, hold)).isTrue();
+            assertThat(session.all("SELECT " + who, row -> row.getString(1))).containsExactly("passed_third");
         }
     }
 
