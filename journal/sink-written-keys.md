@@ -24,11 +24,12 @@ If it is lost, the digest may vouch for all keys.
 They have neither keys nor digest. The first claim presumes the keys from the rows' ages, before it renews the progress that they are compared with. It leaves out rows of a transaction's first command,
 since a sink's first command writes the progress. If the view's history reaches the table's frontier, as in an upgrade, the load replaces the presumption with the truth, and commits that even if it then refuses.
 
-What is left: the history is gone, and a user added rows in a later command of a transaction while 0.4.0 still wrote. Nothing tells those from rows that have left the view.
+A new sink does the same, if the table has every row that its view had then. What is left: the history is gone, and a user added rows in a later command of a transaction while 0.4.0 still wrote. Nothing tells those from rows that have left the view.
 
 A holder of 0.4.0 that finds a null frontier or a staged load deletes every strange row. So until the cluster's version is raised, the progress shows neither, and going back loses nothing.
 
 ## Cost
 
 - A row that somebody adds now keeps the sink from being current until it is deleted, or the view gets its key. Meanwhile the sink loads again and again, with pauses of up to 30 s.
+- So a table is equal to its view only under the view's keys, where 0.4.0's repair deleted every strange row.
 - Each insert and delete also changes one indexed row of 8 bytes. A first load builds a second index, and a repair makes three more joins.

@@ -10,7 +10,9 @@ from harness import Cluster, Postgres, attempt, until, verdict
 
 server = Postgres()
 target, db = server.connect(), Cluster("--sources", "s", "--workers", "1", memory_mb=4000).connect()
-target.execute("CREATE TABLE copy (id int PRIMARY KEY, van int UNIQUE); CREATE TABLE trips (van int REFERENCES copy (van))")
+target.execute(
+    "CREATE TABLE copy (id int PRIMARY KEY, van int UNIQUE); CREATE TABLE trips (van int REFERENCES copy (van))"
+)
 db.execute("CREATE TABLE s.t (id int PRIMARY KEY, van int); INSERT INTO s.t VALUES (1, 1), (2, 2)")
 db.execute("CREATE MATERIALIZED VIEW v AS TABLE s.t")
 db.execute(f"CREATE SINK copy FROM v INTO POSTGRES (url '{server.url}', table 'copy', key (id))")

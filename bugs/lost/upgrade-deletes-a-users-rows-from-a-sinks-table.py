@@ -20,7 +20,7 @@ db.execute(f"CREATE SINK copy FROM v INTO POSTGRES (url '{server.url}', table 'c
 assert until(lambda: attempt(target, "SELECT count(*) FROM copy") == [(9000,)], 60), "the first load never came"
 target.execute("INSERT INTO copy VALUES (-1); INSERT INTO copy VALUES (-2)")
 db.execute("DELETE FROM s.t WHERE id = 1")
-assert until(lambda: attempt(target, "SELECT FROM copy WHERE id = 1") == [], 60), "0.4.0 didn't go on"
+assert until(lambda: attempt(target, "SELECT 1 FROM copy WHERE id = 1") == [], 60), "0.4.0 didn't go on"
 
 
 def shrink():

@@ -85,7 +85,9 @@ server.tool("pg_restore", *login, "--clean", SCRATCH / "pg" / "dump")
 answers = of_each("ALTER SINK {} START", cluster)
 waits = "SELECT 1 FROM freshet.sinks WHERE waiting_for LIKE '%no sink wrote%'"
 refused = sum("no sink wrote" in answer for answer in answers)
-if not until(lambda: refused + len(ask(cluster, waits)) == len(SIZES), 60) or not all(of_each("SELECT FROM {} WHERE id < 0")):
+if not until(lambda: refused + len(ask(cluster, waits)) == len(SIZES), 60) or not all(
+    of_each("SELECT 1 FROM {} WHERE id < 0")
+):
     problems.append(f"after a dump: {answers}, {reasons()}")
 of_each("DELETE FROM {} WHERE id < 0")
 of_each("ALTER SINK {} START", cluster)

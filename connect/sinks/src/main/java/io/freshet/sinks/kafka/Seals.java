@@ -41,7 +41,7 @@ record Seals(String topicId, @Nullable TopicProgress last, boolean isAdmitted) {
             return record.offset() < last.vouched().getOrDefault(record.partition(), 0L);
         }
         // The topic has moved to other brokers together with its progress, or was made again under its holder.
-        return isSealedFor(last.topicId(), record)
+        return last.allIds().stream().anyMatch(id -> isSealedFor(id, record))
                 || (isUnsealed && !last.vouched().isEmpty());
     }
 

@@ -11,7 +11,9 @@ import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.core.Frontier;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param frontier what the topic's records add up to; null during a first load, and while that is not known
  * @param complete whether the first load has ended
  * @param topicId tells the topic from an earlier one of its name
+ * @param formerIds those that it had on the brokers that it was moved from
  * @param partitions how many of the topic's partitions its keys are spread over
  * @param offsets where the last committed record ends, in each partition that has one
  * @param vouched the offsets below which a record needs no seal: see {@link Seals}
@@ -31,6 +34,7 @@ record TopicProgress(
         long moment,
         Holder holder,
         String topicId,
+        List<String> formerIds,
         int partitions,
         Map<Integer, Long> offsets,
         Map<Integer, Long> vouched,
@@ -53,7 +57,7 @@ record TopicProgress(
 
     /** That of a topic which no sink has claimed. */
     static TopicProgress none(Holder holder) {
-        return new TopicProgress(null, false, 0, holder, "", 0, Map.of(), Map.of(), null);
+        return new TopicProgress(null, false, 0, holder, "", List.of(), 0, Map.of(), Map.of(), null);
     }
 
     static TopicProgress parse(byte[] value) throws TargetException {
@@ -61,12 +65,17 @@ record TopicProgress(
             if (JSON.readTree(value) instanceof ObjectNode fields) {
                 fields.putIfAbsent("layout", fields.nullNode());
                 fields.putIfAbsent("vouched", fields.get("offsets"));
+                fields.putIfAbsent("former_ids", fields.arrayNode());
                 return JSON.treeToValue(fields, TopicProgress.class);
             }
         } catch (IOException _) {
             // It is refused like any other JSON.
         }
         throw TargetException.refusal("its progress topic ends in a record that no sink wrote");
+    }
+
+    List<String> allIds() {
+        return Stream.concat(formerIds.stream(), Stream.of(topicId)).toList();
     }
 
     byte[] toBytes() {
@@ -85,6 +94,7 @@ record TopicProgress(
                 version.moment(),
                 holder,
                 topicId,
+                formerIds,
                 partitions,
                 offsets,
                 vouched,
@@ -92,10 +102,12 @@ record TopicProgress(
     }
 
     TopicProgress heldBy(Holder other) {
-        return new TopicProgress(frontier, complete, moment, other, topicId, partitions, offsets, vouched, layout);
+        return new TopicProgress(
+                frontier, complete, moment, other, topicId, formerIds, partitions, offsets, vouched, layout);
     }
 
     TopicProgress endingAt(Map<Integer, Long> ends) {
-        return new TopicProgress(frontier, complete, moment, holder, topicId, partitions, ends, vouched, layout);
+        return new TopicProgress(
+                frontier, complete, moment, holder, topicId, formerIds, partitions, ends, vouched, layout);
     }
 }

@@ -7,6 +7,7 @@ import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.core.storage.Scratch;
 import io.freshet.plan.SinkDef;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -67,6 +68,9 @@ record TopicSurvey(TopicProgress progress, boolean isNew) {
                         0,
                         holder,
                         id,
+                        own != null
+                                ? own.formerIds()
+                                : last != null && contents.hasSinksRecords() ? last.allIds() : List.of(),
                         own != null && keepsSpread ? own.partitions() : contents.spread(),
                         own != null && intactAt != null ? own.offsets() : contents.ends(),
                         own != null && intactAt != null ? own.vouched() : contents.vouched(),

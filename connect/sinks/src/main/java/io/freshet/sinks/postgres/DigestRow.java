@@ -7,7 +7,6 @@ import io.freshet.sinks.postgres.TargetConnection.Write;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * A table's row in {@code freshet_digests}: the {@link Digest} of what its sink has written. Only transactions that write the table change
@@ -46,7 +45,16 @@ final class DigestRow {
 
         /** Whether the table still has all those columns, with the same types. */
         boolean fits(TableLayout layout) {
-            return IntStream.range(0, columns.size())
+            return fit(columns, layout);
+        }
+
+        boolean keyFits(TableLayout layout) {
+            return fit(key, layout);
+        }
+
+        private boolean fit(List<String> some, TableLayout layout) {
+            return some.stream()
+                    .mapToInt(columns::indexOf)
                     .allMatch(place -> layout.attribute(columns.get(place))
                             .filter(found -> found.declared().equals(types.get(place)))
                             .isPresent());
@@ -65,7 +73,7 @@ final class DigestRow {
 
     DigestRow(TargetConnection connection, String schema, String name) throws SQLException {
         this.connection = connection;
-        this.notes = new NoteTable(connection, schema, TABLE);
+        this.notes = new NoteTable(connection, schema, TABLE, "UPDATE");
         this.name = name;
     }
 
@@ -106,6 +114,16 @@ final class DigestRow {
     /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
     boolean matchesRows(TableLayout layout, Subject subject) throws SQLException {
         return matches(layout, subject.columns(), "value_sum");
+    }
+
+    boolean matchesCount(TableLayout layout) throws SQLException {
+        return !connection
+                .query(
+                        "SELECT FROM " + table() + " WHERE table_name = ? AND row_count = (SELECT count(*) FROM "
+                                + layout.quoted() + ")",
+                        _ -> true,
+                        name)
+                .isEmpty();
     }
 
     void replace(TargetTable table, Digest digest, long moment) throws SQLException {

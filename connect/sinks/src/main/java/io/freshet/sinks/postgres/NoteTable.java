@@ -16,10 +16,13 @@ final class NoteTable {
     private final TargetConnection connection;
     private final String schema;
     private final String sharedName;
+    private final String change;
     private String quoted;
     private boolean exists;
 
-    NoteTable(TargetConnection connection, String schema, String sharedName) throws SQLException {
+    /** @param change the privilege that a role needs beside SELECT and INSERT */
+    NoteTable(TargetConnection connection, String schema, String sharedName, String change) throws SQLException {
+        this.change = change;
         this.connection = connection;
         this.schema = schema;
         this.sharedName = sharedName;
@@ -52,12 +55,18 @@ final class NoteTable {
     void locate() throws SQLException {
         record Place(String name, boolean exists) {}
         Place place = connection
-                .query("""
+                .query(
+                        """
                 SELECT name, c.oid IS NOT NULL FROM (VALUES (?::name, true), ((? || '_' || current_user)::name, false)) names(name, is_shared)
                 LEFT JOIN pg_class c ON relname = name AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = ?)
                 WHERE NOT is_shared OR c.oid IS NULL
-                    OR (SELECT bool_and(has_table_privilege(c.oid, needed)) FROM unnest(ARRAY['SELECT', 'INSERT', 'UPDATE']) needed)
-                ORDER BY NOT is_shared AND c.oid IS NOT NULL DESC, is_shared DESC""", row -> new Place(row.getString(1), row.getBoolean(2)), sharedName, sharedName, schema)
+                    OR (SELECT bool_and(has_table_privilege(c.oid, needed)) FROM unnest(ARRAY['SELECT', 'INSERT', ?::text]) needed)
+                ORDER BY NOT is_shared AND c.oid IS NOT NULL DESC, is_shared DESC""",
+                        row -> new Place(row.getString(1), row.getBoolean(2)),
+                        sharedName,
+                        sharedName,
+                        schema,
+                        change)
                 .getFirst();
         quoted = TargetTable.quoted(schema, place.name());
         exists = place.exists();

@@ -59,6 +59,8 @@ public final class PostgresTarget implements Target {
     private long stagedRows;
     /** Whether the progress must not show that a load is due, since a holder of 0.4.0 might come to end it. */
     private boolean hidesLoad;
+    /** The version that an unsettled table was last given, by this sink or an earlier one. */
+    private @Nullable ViewVersion settlesAt;
 
     public PostgresTarget(SinkDef.Table destination, SinkColumns columns, ClusterConfig config, Duration patience) {
         this.destination = destination;
@@ -161,8 +163,9 @@ public final class PostgresTarget implements Target {
                 return true;
             });
         }
-        // The view as it was then has just the keys that the sink wrote.
-        ViewVersion settlesAt = survey.isUnsettled() ? survey.writtenAt() : null;
+        // The view as it was then has just the keys that its sink wrote.
+        boolean isOfThisCluster = found.holder() != null && found.holder().cluster() == holder.cluster();
+        settlesAt = survey.isUnsettled() && isOfThisCluster ? found.shown() : null;
         Staged begun =
                 settlesAt == null && found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
         Staged staged =
@@ -178,7 +181,7 @@ public final class PostgresTarget implements Target {
                         table.layout(),
                         survey.isUnsettled() ? found.storage() : table.layout().storage(),
                         isShown || survey.hasRows(),
-                        isShown || settlesAt != null || hidesLoad,
+                        isShown || (survey.isUnsettled() && survey.writtenAt() != null) || hidesLoad,
                         staged != null);
         if (staged == null) {
             session.staging().drop();
@@ -238,7 +241,9 @@ public final class PostgresTarget implements Target {
         Digest staged = session.staging().digest(survey.table(), stagedRows);
         if (survey.isUnsettled()) {
             survey.evidence().requireKinship(survey.table());
-            if (version.equals(survey.writtenAt())) {
+            // An earlier sink may have had another view.
+            if (version.equals(settlesAt)
+                    && (survey.writtenAt() != null || session.staging().isWithin(survey.table()))) {
                 // This must outlast a refusal, since the view's history will not.
                 noteStaged(session, survey.table(), staged, version);
                 session.connection().commit(claim.permit());

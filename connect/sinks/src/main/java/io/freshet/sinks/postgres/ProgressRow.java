@@ -51,7 +51,7 @@ final class ProgressRow {
 
     ProgressRow(TargetConnection connection, String schema, String name) throws SQLException {
         this.connection = connection;
-        this.notes = new NoteTable(connection, schema, TABLE);
+        this.notes = new NoteTable(connection, schema, TABLE, "UPDATE");
         this.table = TargetTable.quoted(schema, name);
         this.name = name;
     }

@@ -97,6 +97,11 @@ final class StagingTable {
         connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off; " + SORT_MEMORY);
     }
 
+    boolean isWithin(TargetTable table) throws SQLException {
+        return !connection.hasRows(
+                name + " s WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + sameText(table) + ")");
+    }
+
     boolean sharesARowWith(TargetTable table) throws SQLException {
         return connection.hasRows(table.quoted() + " t, " + name + " s WHERE " + sameText(table));
     }

@@ -48,14 +48,14 @@ record TableEvidence(
             boolean isEdited = agesTell && !isHeld && (isOwn ? !hasRow(isOld()) : hasRow("NOT " + isOld()));
             authorship = isEdited ? Authorship.OTHERS : Authorship.UNSETTLED;
         } else if (isOwn) {
-            authorship = isHeld || hasRow(isOld()) || hasSameKeys() ? Authorship.MIXED : Authorship.OTHERS;
+            authorship = isHeld || hasRow(isOld()) || hasSameKeys() ? Authorship.MIXED : unproven();
         } else {
             // The keys must do if its columns have been altered for another view.
             boolean isUnwritten = (hasSameStorage()
                             && !hasRow("NOT " + isOld())
-                            && !session.keys().lacksARow(writtenHash(view)))
+                            && (isOnlyRekeyed() || !session.keys().lacksARow(writtenHash(view))))
                     || (!hasSameColumns && hasSameKeys());
-            authorship = isUnwritten ? Authorship.SINKS : Authorship.OTHERS;
+            authorship = isUnwritten ? Authorship.SINKS : unproven();
         }
         return new Survey(last, authorship, null);
     }
@@ -90,7 +90,7 @@ record TableEvidence(
     /** The condition that a sink wrote the key of a row {@code t}. If the written keys have been lost, the digest may vouch for all. */
     String isWritten(SinkColumns view) throws SQLException {
         String hash = writtenHash(view);
-        if (session.keys().lacksARow(hash) && hasSameKeys()) {
+        if (session.keys().lacksARow(hash) && (hasSameKeys() || isOnlyRekeyed())) {
             session.keys().replace(hash, layout.quoted() + " t");
         }
         return session.keys().has(hash);
@@ -106,6 +106,17 @@ record TableEvidence(
                 digest != null && digest.subject().hasKeyIn(layout)
                         ? digest.subject().key()
                         : TargetTable.keyNames(view));
+    }
+
+    private Authorship unproven() throws SQLException {
+        return isOnlyRekeyed() ? Authorship.UNSETTLED : Authorship.OTHERS;
+    }
+
+    /** No hash outlasts a change of the key's columns or their types. Then the number of rows must do. */
+    private boolean isOnlyRekeyed() throws SQLException {
+        return digest != null
+                && !digest.subject().keyFits(layout)
+                && session.digests().matchesCount(layout);
     }
 
     private boolean isDigestCurrent() {

@@ -19,7 +19,8 @@ final class WrittenKeys {
 
     WrittenKeys(TargetConnection connection, String schema, String table) throws SQLException {
         this.connection = connection;
-        this.notes = new NoteTable(connection, schema, PREFIX + "%016x".formatted(Hashing.hash(table.getBytes(UTF_8))));
+        this.notes = new NoteTable(
+                connection, schema, PREFIX + "%016x".formatted(Hashing.hash(table.getBytes(UTF_8))), "DELETE");
         this.target = TargetTable.quoted(schema, table);
     }
 

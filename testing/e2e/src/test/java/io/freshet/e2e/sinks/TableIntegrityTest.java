@@ -225,6 +225,60 @@ class TableIntegrityTest {
     }
 
     @Test
+    void aNewSinkTellsByItsViewsHistoryWhatAnotherWroteWithoutADigest() throws Exception {
+        target("CREATE TABLE heritage (k int, v text, own int)");
+        createSink("heritage", 3);
+        trial.sql(
+                "DROP SINK heritage", "DELETE FROM orders.heritage WHERE k = 3", "REFRESH MATERIALIZED VIEW heritage");
+        target("UPDATE heritage SET own = 1; INSERT INTO heritage VALUES (-1, 'precious')");
+        forgetNotes("heritage");
+        trial.sql(sink("heritage"));
+        awaitHeldByPrecious("heritage");
+        target("DELETE FROM heritage WHERE k = -1");
+        awaitEqual("heritage");
+    }
+
+    @Test
+    void aNewViewTakesATableThatHasNoDigest() throws Exception {
+        createSink("succeeded", 3);
+        trial.sql("DROP SINK succeeded", "DROP MATERIALIZED VIEW succeeded");
+        forgetNotes("succeeded");
+        trial.sql(
+                "CREATE MATERIALIZED VIEW succeeded AS SELECT k, upper(v) AS v FROM orders.succeeded WHERE k < 3",
+                sink("succeeded"));
+        awaitEqual("succeeded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP id", "ALTER id TYPE numeric(9, 2)"})
+    void knowsItsRowsAfterAChangeOfTheKeysColumns(String change) throws Exception {
+        String name = "recut_" + change.length();
+        trial.createView(name, 3);
+        trial.sql(
+                "CREATE MATERIALIZED VIEW wide_%1$s AS TABLE orders.%1$s".formatted(name),
+                sink(name).replace("FROM ", "FROM wide_").replace("(k)", "(id, k)"));
+        awaitEqual(name);
+        trial.sql(
+                "DROP SINK " + name,
+                "DELETE FROM orders." + name + " WHERE k = 3",
+                "REFRESH MATERIALIZED VIEW " + name);
+        target("ALTER TABLE " + name + " " + change);
+        trial.sql(sink(name));
+        awaitEqual(name);
+    }
+
+    @Test
+    void aRoleThatMayNotDeleteTheWrittenKeysHasItsOwn() throws Exception {
+        createSink("handed", 2);
+        trial.sql("DROP SINK handed", "DELETE FROM orders.handed WHERE k = 2");
+        target("""
+                CREATE ROLE heir LOGIN PASSWORD 'p'; GRANT CREATE ON SCHEMA public TO heir; ALTER TABLE handed OWNER TO heir;
+                GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO heir""");
+        trial.sql(sink("handed").replaceFirst("//.*@", "//heir:p@"));
+        awaitEqual("handed");
+    }
+
+    @Test
     void goesOnWithoutItsWrittenKeys() throws Exception {
         createSink("keyless", 3);
         trial.sql("DROP SINK keyless", "DELETE FROM orders.keyless WHERE k = 3", "REFRESH MATERIALIZED VIEW keyless");

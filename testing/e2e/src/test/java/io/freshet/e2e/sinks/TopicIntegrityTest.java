@@ -128,6 +128,25 @@ class TopicIntegrityTest {
     }
 
     @Test
+    void knowsATopicThatHasMovedTwiceWithItsProgress() throws Exception {
+        createSink("moved", 2);
+        for (String from : List.of("moved", "moved_on")) {
+            String to = from + "_on";
+            trial.sql("DROP SINK moved");
+            for (String suffix : List.of("", ".freshet-progress")) {
+                for (ConsumerRecord<String, String> record : topics.records(from + suffix)) {
+                    topics.send(new ProducerRecord<>(
+                            to + suffix, record.partition(), record.key(), record.value(), record.headers()));
+                }
+            }
+            trial.sql(
+                    topics.sink("moved").replace("'moved'", "'" + to + "'"),
+                    "UPDATE orders.moved SET v = v || '.' WHERE k = 1");
+            trial.awaitEqual("moved", () -> topics.values(to));
+        }
+    }
+
+    @Test
     void overwritesARowThatSomebodyElseHasChanged() throws Exception {
         createSink("forged", 3);
         topics.send("forged", null, "{\"k\":1}", "forged");
