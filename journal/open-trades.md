@@ -25,5 +25,16 @@ With that and a premise that the twin has no dependents, a twin from an earlier 
 **What the generated test found.** `SwapsSimulationTest` runs random DDL beside PostgreSQL. Two of its first 12 seeds failed: a spared view that is stated again builds on its input,
 though its statement has no change that shows it, so no trade back came first.
 
-**Cost.** Trading back ends the name's subscriptions, later than the swap. A repointed dependent does that too, though it could in principle be told apart. Marks of 0.4.0 count for nothing.
-Until the cluster is at version 6, only materialized views without dependents trade. dbt itself was not run, since its PostgreSQL adapter is in no registry at hand. The tests' statements were checked against its macros.
+**Cost.** Trading back ends the name's subscriptions, later than the swap. A repointed dependent does that too, though it could in principle be told apart. From version 6 on, marks of 0.4.0 count for nothing.
+Until the cluster is at version 6, a trade is final, [as in 0.4.0](bugs/swaps-and-subscribers-before-the-raise.md). dbt itself was not run, since its PostgreSQL adapter is in no registry at hand. The tests' statements were checked against its macros.
+
+## After six more bugs
+
+A model testing this found six bugs: in [marks](bugs/spared-views-lose-their-marks.md), [rights](bugs/identical-swap-lends-the-new-owners-rights.md), [later statements](bugs/statements-after-an-identical-swap.md) and [the upgrade](bugs/swaps-and-subscribers-before-the-raise.md). Two other designs were weighed, and not built.
+
+| Option | Why not |
+| --- | --- |
+| Swap for real, let readers of the name go on with the old view while it is alike, and trade at the `CASCADE` | DDL and rights would be right by construction. But readers would wait for the twin's fill, and those who subscribed after the swap would be ended by the trade. |
+| Swap for real, and trade only the stored rows | Dependents' plans name those rows, so they would be filled again. |
+
+So the design stayed, and lost its guesses. Statements say that they build, rights are worked out in the catalog as stated, and marks are apart from trades.

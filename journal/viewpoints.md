@@ -19,6 +19,6 @@ The time zone was the awkward part: a literal can be read in it and folded away,
 Functions of the catalog are answered once, for the whole subscription. Asking them again at each change would need the difference between two filters. So the subscription ends with `72000` instead: for `pg_has_role` when roles change, and for the rest at any DDL.
 The functions of a session are a list of those allowed, so a new clock is refused without anybody remembering it.
 
-**Cost.** Such subscriptions get `72000` once at the upgrade. The frontier of a `SELECT` has no entry, so it can't start one. A constant that names its zone and is folded away still escapes a change of zone rules, in a UTC session.
+**Cost.** After the raise, such a subscription gets `72000` for a frontier from before it. The frontier of a `SELECT` has no entry, so it can't start one. A constant that names its zone and is folded away still escapes a change of zone rules, in a UTC session.
 
 **Found on the way**, by reading: among more than two gateways, a filter with a function of the catalog on a column was forwarded to the view's owner, which lacks the session. It is now served locally.

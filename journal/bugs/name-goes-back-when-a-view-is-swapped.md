@@ -10,4 +10,4 @@ Script: `wrong/now-goes-back-when-a-view-is-swapped`. Found by a model testing t
 
 **Test.** `RenamingSimulationTest.aNameWaitsForAViewThatStandsStillBehindIt`. The race of `REFRESH` was not reproduced, and has no test.
 
-**Cost.** If a name passes, or a plain view is replaced, while one of its view's sources is away and another moves, reads of it wait for that source. The frontier that the old view had really shown would be a tighter floor, but the catalog doesn't know that view once an earlier transaction has dropped it.
+**Cost.** If a name passes, or a plain view is replaced, while a source that it [did not read before](replaced-plain-view-is-unreadable-while-a-source-is-away.md) is away and another moves, reads of it wait for that source. The frontier that the old view had really shown would be a tighter floor, but the catalog doesn't know that view once an earlier transaction has dropped it.

@@ -12,4 +12,4 @@ Scripts: `wrong/identical-swap-keeps-a-functions-old-today` and `sql/replacing-a
 
 **Not chosen.** Running the regular expression over all inlined texts would miss escapes, and take a column called `today` for a literal.
 
-**Cost.** A plain view with `'today'` is replaced even on the same day. Until the cluster is at version 6, so is any plain view or function that is stated again.
+**Cost.** A plain view with `'today'` is replaced even on the same day. Until the cluster is at version 6, so is any whose text has such a word.

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,13 +130,13 @@ public record CatalogDelta(long version, List<CatalogEntry.Key> removed, List<Pu
     }
 
     /** This delta, with each {@link Property.Naming} at the point in the log of moments that it has turned out to have. */
-    public CatalogDelta naming(LongFunction<Property.Naming> point) {
+    public CatalogDelta naming(UnaryOperator<Property.Naming> point) {
         return new CatalogDelta(
                 version,
                 removed,
                 puts.stream()
                         .map(put -> put instanceof Written(int place, Property.Naming naming) && naming.heads() == null
-                                ? new Written(place, point.apply(naming.object()))
+                                ? new Written(place, point.apply(naming))
                                 : put)
                         .toList());
     }

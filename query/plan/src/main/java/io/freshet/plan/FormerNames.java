@@ -1,7 +1,10 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /**
  * Remembers which names views have had. A subscriber resumes by a name and a frontier, so a view that takes such a name must
@@ -34,8 +37,33 @@ final class FormerNames {
 
     /** From the next moment on, the object's name stands for other rows. */
     void divide(long object) {
-        catalog.set(new Property.Naming(object, null, null));
+        catalog.set(new Property.Naming(object, null, null, null));
         catalog.set(new Property.NamesVersion(catalog.version()));
+    }
+
+    /** Ends a batch. Notes which of the names that it has passed on read no source that they did not read before. */
+    void settle(Catalog before) {
+        if (ClusterVersion.spoken() < 6 || catalog.namesVersion() < catalog.version()) {
+            return;
+        }
+        for (Property.Naming naming : catalog.properties(Property.Naming.class)
+                .filter(each -> each.heads() == null)
+                .toList()) {
+            CatalogObject object = catalog.object(naming.object()).orElseThrow();
+            (object.kind() == ObjectKind.FUNCTION
+                            ? Optional.of(object.id())
+                            : before.relationNamed(object.qualifiedName()))
+                    .filter(earlier ->
+                            before.storedSourcesOf(earlier).containsAll(catalog.storedSourcesOf(object.id())))
+                    .ifPresent(earlier -> catalog.set(
+                            new Property.Naming(object.id(), null, null, leastFrontierOf(earlier, before))));
+        }
+    }
+
+    private static Frontier leastFrontierOf(long object, Catalog catalog) {
+        return catalog.property(CatalogEntry.Kind.NAMING, object, "") instanceof Property.Naming naming
+                ? naming.leastFrontier(catalog)
+                : Frontier.EMPTY;
     }
 
     private boolean wasLeft(QualifiedName name, boolean isStored) {

@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
@@ -92,15 +93,22 @@ public sealed interface Property extends CatalogEntry {
      *
      * @param heads no client has a later frontier of what the name meant before
      * @param floor the latest moment of its materialized views then
+     * @param inherited the {@link #leastFrontier} of what the name meant just before, if that read all its sources. Otherwise null.
      */
     @Tag(25)
     record Naming(
-            long object, @Nullable Frontier heads, @Nullable Frontier floor) implements Property {
+            long object,
+            @Nullable Frontier heads,
+            @Nullable Frontier floor,
+            @Since(6) @Nullable Frontier inherited) implements Property {
         /**
-         * What the view must have reached to be shown, so that its name's frontier goes back on no source. Its own latest moment won't
-         * do: that stands still while one of its sources is away, and the name's earlier view may have done without that source.
+         * What the view must have reached to be shown, so that its name's frontier goes back on no source. Its own latest moment stands
+         * still while one of its sources is away, so that will do only if the name's earlier view stood still too. Before version 6 it is taken to have.
          */
         public Frontier leastFrontier(Catalog catalog) {
+            if (floor != null && (inherited != null || ClusterVersion.spoken() < 6)) {
+                return inherited == null ? floor : floor.join(inherited.restrict(floor.sources()));
+            }
             return heads == null
                     ? Frontier.EMPTY
                     : heads.restrict(floor == null ? catalog.storedSourcesOf(object) : floor.sources());

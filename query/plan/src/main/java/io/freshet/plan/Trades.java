@@ -5,6 +5,7 @@ import io.freshet.plan.access.Need;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,6 +52,11 @@ public final class Trades {
         return keeping(catalog.relationOf(need.object()))
                 .map(trade -> new Need(need.privilege(), trade.twin()))
                 .orElse(need);
+    }
+
+    /** For each twin, the view that its dependents have once it is dropped. */
+    public Map<Long, Long> heirs() {
+        return open().collect(Collectors.toMap(Property.Traded::twin, Property.Traded::object));
     }
 
     Optional<Property.Traded> keeping(long view) {

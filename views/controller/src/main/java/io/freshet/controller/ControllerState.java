@@ -367,9 +367,11 @@ final class ControllerState {
     private Effect changeCatalog(CatalogDelta logged) {
         Catalog before = catalog;
         Catalog unplaced = logged.applyTo(before);
-        CatalogDelta delta = logged.naming(object -> {
+        CatalogDelta delta = logged.naming(naming -> {
+            long object = naming.object();
             Moment floor = moments.latest(unplaced.storedSourcesOf(object));
-            return new Property.Naming(object, moments.heads(), floor == null ? null : floor.frontier());
+            return new Property.Naming(
+                    object, moments.heads(), floor == null ? null : floor.frontier(), naming.inherited());
         });
         catalog = unplaced.namesVersion() < unplaced.version() ? unplaced : delta.applyTo(before);
         moments.nameFromNowOn(catalog.namesVersion());

@@ -107,10 +107,12 @@ final class PlainViews {
         context.lent.addAll(plan.scannedIds());
         context.databases.include(inlined.databases);
         context.effects.include(inlined.effects);
-        context.plainViews.add(view.id());
+        context.plainViews.add(stated);
         context.plainViews.addAll(inlined.below);
         Rel rel = Rel.scan(
-                needsFence(view, plan) ? new Plan.TopK(plan, List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, false) : plan,
+                needsFence(stated, plan)
+                        ? new Plan.TopK(plan, List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, false)
+                        : plan,
                 List.of(),
                 context.ids);
         List<Field> fields = Field.zip(
@@ -135,9 +137,9 @@ final class PlainViews {
     }
 
     /** In a materialized view a fence is an operator with state, so it is left out where the owner may see all the rows anyway. */
-    private boolean needsFence(InlinedDef.PlainView view, Plan plan) {
+    private boolean needsFence(long view, Plan plan) {
         Long owner = context.inlining.storedFor;
-        return (owner == null || !context.catalog().rights().owns(owner, view.id()))
+        return (owner == null || !context.catalog().rights().owns(owner, view))
                 && FilteredScan.of(plan)
                         .filter(rows -> rows.filter().equals(Exprs.TRUE))
                         .isEmpty();
@@ -198,7 +200,7 @@ final class PlainViews {
                             inner.plainViews,
                             inner.plainViews.stream()
                                     .allMatch(id -> catalog.rights()
-                                            .owns(catalog.rights().ownerOf(view.id()), id)));
+                                            .owns(catalog.rights().ownerOf(stated), id)));
                 });
     }
 }

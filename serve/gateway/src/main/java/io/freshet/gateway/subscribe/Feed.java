@@ -239,12 +239,13 @@ public final class Feed implements AutoCloseable {
             }
             return update;
         } catch (SqlException e) {
-            awaitsCatalog = isBoundToWhatIsGone(e)
+            awaitsCatalog = isOpen
+                    && e.state() == SqlState.UNDEFINED_TABLE
+                    && terms.holdIn(cluster.catalog())
                     && cluster.catalog()
                             .viewOfRelation(view.relation())
                             .filter(present -> present.id() == view.id())
-                            .isPresent()
-                    && terms.areNamedIn(cluster.catalog());
+                            .isPresent();
             failure = awaitsCatalog ? null : explained(e);
             return null;
         }

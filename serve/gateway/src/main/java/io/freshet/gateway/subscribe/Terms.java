@@ -14,21 +14,26 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
 import io.freshet.sql.bound.Bound;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a client may see of a materialized view under the name that it asked for, and for how long.
  *
+ * @param heirs see {@link Trades#heirs}. A need passes to the heir of an object that is gone.
  * @param outputs what a plain view makes of each row; null if the rows are shown as they are
  */
 public record Terms(
         List<Premise> premises,
         List<Need> needs,
+        Map<Long, Long> heirs,
         List<ColumnDef> columns,
         @Nullable List<Expr> outputs,
         Viewpoint viewpoint) {
@@ -41,6 +46,7 @@ public record Terms(
                         .map(need ->
                                 new Need(need.privilege(), planned.catalog().relationOf(need.object())))
                         .toList(),
+                planned.prepared().lookups().inlines() ? new Trades(planned.catalog()).heirs() : Map.of(),
                 statement.rowColumns(),
                 statement.shown() == null
                         ? null
@@ -60,6 +66,7 @@ public record Terms(
                                 Privilege.USAGE,
                                 catalog.schemaNamed(name.schema()).orElseThrow()),
                         new Need(Privilege.SELECT, view.relation())),
+                Map.of(),
                 view.columns(),
                 null,
                 Viewpoint.NONE);
@@ -72,21 +79,43 @@ public record Terms(
                         && catalog.relationNamed(name.name()).isPresent());
     }
 
+    /** Whether its names mean what they did. */
+    boolean holdIn(Catalog catalog) {
+        return firstBroken(catalog).isEmpty();
+    }
+
+    private Optional<Premise> firstBroken(Catalog catalog) {
+        return premises.stream()
+                .filter(premise -> (premise.found().isPresent() || premise instanceof Premise.NameMeans)
+                        && !premise.holdsIn(catalog))
+                .findFirst();
+    }
+
+    /** A gateway may hear of a swap only together with the old view's drop. */
+    private static boolean isDropped(Premise premise, Catalog catalog) {
+        return premise.found().filter(object -> !catalog.has(object)).isPresent()
+                && !(premise instanceof Premise.NameMeans old
+                        && catalog.relationNamed(old.name())
+                                .flatMap(heir -> new Premise.NameMeans(old.name(), heir).namingIn(catalog))
+                                .isPresent());
+    }
+
     /** Fails once the name means something else, or the user has lost its rights. */
     void check(Catalog catalog, User user) {
-        for (Premise premise : premises) {
-            Long object = premise.found().orElse(null);
-            if ((object != null || premise instanceof Premise.NameMeans) && !premise.holdsIn(catalog)) {
-                throw object != null && !catalog.has(object)
-                        ? new SqlException(
-                                SqlState.UNDEFINED_TABLE, "view \"" + premise.subject() + "\" has been dropped")
-                        : new SqlException(
-                                SqlState.SNAPSHOT_TOO_OLD,
-                                "\"" + premise.subject() + "\" has been renamed or replaced: subscribe afresh");
-            }
-        }
-        user.check(catalog, needs);
+        firstBroken(catalog).ifPresent(premise -> {
+            throw isDropped(premise, catalog)
+                    ? new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + premise.subject() + "\" has been dropped")
+                    : new SqlException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "\"" + premise.subject() + "\" has been renamed or replaced: subscribe afresh");
+        });
+        user.check(catalog, needs.stream().map(need -> inherited(need, catalog)).toList());
         viewpoint.check(catalog);
+    }
+
+    private Need inherited(Need need, Catalog catalog) {
+        Long heir = heirs.get(need.object());
+        return heir == null || catalog.has(need.object()) ? need : new Need(need.privilege(), heir);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
@@ -296,6 +297,53 @@ class RenamingSimulationTest {
         succeed(two, TIMES.formatted(factor));
 
         assertThat(succeed(two, "TABLE scaled")).isEqualTo(Integer.toString(factor));
+    }
+
+    @Test
+    void aSubscriberWhoseGatewayMissedASwapAndADropIsToldToComeBack() {
+        succeed(two, "DECLARE c CURSOR FOR SUBSCRIBE live; FETCH 2 FROM c");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, SWAP + "DROP MATERIALIZED VIEW next CASCADE");
+        sim.after(Duration.ofSeconds(3), sim.network()::heal);
+
+        SqlClient.Answer answer = two.run("FETCH 100 FROM c");
+        for (int repeats = 0; answer.succeeded() && repeats < 10; repeats++) {
+            answer = two.run("FETCH 100 FROM c");
+        }
+        assertThat(answer.state()).isEqualTo("72000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE VIEW shown AS SELECT n, 2 AS more FROM joined",
+                "DROP VIEW shown; ALTER TABLE joined RENAME TO shown"
+            })
+    void aNameThatReadsNoNewSourceDoesNotWaitForOneThatIsAway(String change) {
+        succeed(one, """
+                CREATE TABLE b.item (n int PRIMARY KEY);
+                CREATE MATERIALIZED VIEW joined AS TABLE a.item UNION TABLE b.item; CREATE VIEW shown AS TABLE joined""");
+        succeed(one, "TABLE shown");
+        sim.network().cut((from, to) -> from.matches("b-.*") != to.matches("b-.*"));
+        sim.runFor(Duration.ofSeconds(2));
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+        succeed(one, "REFRESH MATERIALIZED VIEW live");
+        succeed(one, change);
+
+        assertThat(succeed(one, "TABLE shown")).isEqualTo("1");
+    }
+
+    /** Expected to fail: see journal/bugs/name-shows-its-old-view-until-the-shard-has-heard.md. */
+    @Test
+    void openBugAGatewayShowsTheOldViewWhileItsShardHasMissedTheSwapToo() {
+        sim.network()
+                .cut((from, to) -> (from.startsWith("controller-") && to.matches("gateway-2|store-.*"))
+                        || (from.startsWith("worker-") && to.startsWith("store-")));
+        succeed(one, SWAP);
+        sim.after(Duration.ofSeconds(15), sim.network()::heal);
+        SqlClient.Answer answer = two.run("TABLE live");
+
+        assertThatThrownBy(() -> assertThat(answer.value()).isNotEqualTo("1")).isInstanceOf(AssertionError.class);
     }
 
     private void defineViewOverFunction() {

@@ -66,6 +66,23 @@ class RightsSimulationTest {
     }
 
     @Test
+    void aSubscribersNeedPassesFromADroppedTwinToTheViewThatWasKept() {
+        succeed(admin, """
+                CREATE MATERIALIZED VIEW pay AS TABLE a.pay; CREATE VIEW shown WITH (security_invoker) AS TABLE pay;
+                GRANT SELECT ON pay, shown TO ana""");
+        succeed(admin, """
+                CREATE MATERIALIZED VIEW twin AS TABLE a.pay; GRANT SELECT ON twin TO ana;
+                ALTER TABLE pay RENAME TO backup; ALTER TABLE twin RENAME TO pay""");
+        succeed(ana, "DECLARE c CURSOR FOR SUBSCRIBE shown; FETCH 2 FROM c");
+        succeed(admin, "DROP MATERIALIZED VIEW backup CASCADE");
+        succeed(admin, "GRANT INSERT ON a.pay TO ana");
+        succeed(ana, "FETCH 2 FROM c");
+
+        succeed(admin, "REVOKE SELECT ON pay FROM ana");
+        assertThat(ana.run("FETCH 2 FROM c").state()).isEqualTo(DENIED);
+    }
+
+    @Test
     void aViewIsGivenOnlyToARoleThatMayCreateInItsSchema() {
         succeed(ana, "CREATE VIEW own AS SELECT 1");
         assertThat(ana.run("ALTER VIEW own OWNER TO team").state()).isEqualTo(DENIED);
