@@ -5,6 +5,7 @@ a qualifier stood. That was a second resolver of names, and a model testing the 
 One [showed a role a column](bugs/exported-view-gains-a-column-that-it-hid.md) that its view hid.
 
 **The rule now.** Exported text binds to the stored meaning, or the export leaves the view out, names it and fails.
+Whatever names that view is left out too, so that the rest can be run. The first version missed that, as a model testing the operator's tools saw by reading.
 
 | Option | Outcome |
 | --- | --- |

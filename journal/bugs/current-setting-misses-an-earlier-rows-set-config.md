@@ -7,4 +7,4 @@
 **Fix.** Rows are computed a column at a time, so the calls can't be made by turns. `SettingUses` refuses a `SELECT` that may have several rows and reads a setting before it changes it,
 or changes it by a column's value. It also refuses one whose condition reads what its results change. The manual promises `0A000` for such uses.
 
-**Test.** `EffectsTest.aSelectIsRefusedIfItsRowsWouldReadAndChangeASettingByTurns`. **Cost.** It is refused even if its `FROM` has only one row.
+**Test.** `EffectsTest.aSelectIsRefusedIfItsRowsWouldReadAndChangeASettingByTurns`. **Cost.** It is refused unless a key or an aggregate shows that there is only one row.

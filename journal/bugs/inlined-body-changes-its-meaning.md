@@ -15,6 +15,16 @@ Found by a model testing SQL beside PostgreSQL. The scripts are in `bugs/sql`, a
 
 Also mended, from that model's leads: a `LIMIT` ends a recursion behind a plain view, a replacement may not rename a parameter, and options that contradict each other are refused.
 
+**What the fix broke.** A model testing the fix found these, which 0.4.0 had right:
+
+| Script | Cause, now removed |
+| --- | --- |
+| `crash/function-under-case-in-a-grouped-view-ends-the-workers` | A condition was copied into a subquery's guard with the binder's marks on it |
+| `wrong/function-loses-its-databases-collation-beside-a-built-in-table` | A result lost its database's default too, and not only a column's own collation |
+| `promise/raise-fails-views-that-call-functions` | A stored query could no longer write a key as its function's body. A conflict of collations was passed to the parameters. A constant body was not seen to be constant |
+| `promise/export-before-the-raise-lacks-views-over-a-recursion` | At version 5 the export's check compared a plan without an order to one with it |
+| `sql/corners-of-functions-that-the-last-release-had-right` | Its docstring has the five causes |
+
 **Test.** `inlining.sql` in `DefinitionsTest`, `FollowedMeaningsTest.aPlainViewOfLiteralsAndADefaultFollowTheDatabaseBesideThem`, and the wrapped cases of `DifferentialTest`.
 `wrong/upgrade-keeps-a-wrong-meaning-of-plain-views-and-functions` upgrades such views from 0.4.0.
 

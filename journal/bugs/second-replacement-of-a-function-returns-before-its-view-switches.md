@@ -7,3 +7,6 @@
 **Fix.** It takes along every user that holds any replaced edition, even if the text is unchanged. If only a view's pending definition uses the function, it gives `40001`.
 
 **Test.** `StoredQueriesTest.aReplacementTakesAlongTheViewsThatAnEarlierOneHasYetToSwitch`. **Cost.** The statement waits, as the manual says.
+
+**Then it hung.** Once such a replacement was filled before its commit, the two statements overtook each other for ever: each got `40001`, and was run again.
+That conflict now counts as one that lasts for a fill, so the earlier statement gives `40001` after two more tries. Only the script shows that.

@@ -23,6 +23,8 @@ SELECT id, upper_second(name, 'é'), lower(name_of(id)), below(name COLLATE "en-
 SELECT size_of(name COLLATE "C") < name, size_of(name) < word FROM i_t
 SELECT (SELECT max(n) FROM names('x' COLLATE "en-x-icu") n WHERE n < 'd'), (SELECT max(n) FROM names('x') n WHERE n < 'd')
 SELECT id FROM people('x' COLLATE "en-x-icu") WHERE name < 'C' OR names[1] > 'z'
+CREATE FUNCTION matches(x text, y text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT x ILIKE 'a%' OR y = 'b' $$
+SELECT id, matches(name, plain) FROM (SELECT id, name, word COLLATE "C" AS plain FROM i_t) t
 -- Grouping goes by the call
 CREATE FUNCTION fee(flat int, kg int) RETURNS int IMMUTABLE RETURN flat
 CREATE FUNCTION inc(x int) RETURNS int IMMUTABLE RETURN x + 1
@@ -39,6 +41,9 @@ SELECT name_of(a - 4), length(name_of(inc(a - 4))), inc(max(id)), name_of(min(id
 SELECT CASE WHEN a * 2 > 0 THEN share(a * 2) END, a * 2 = 0 OR share(a * 2) > 0 FROM i_t GROUP BY a * 2
 SELECT CASE WHEN count(*) > 0 THEN share(a + 1) END FROM i_t GROUP BY share(a + 1)
 SELECT CASE WHEN count(*) > 1 THEN coalesce(name_of(a - 4), '') END, count(*) > 1 OR share(a + 1) * 2 > 0 FROM i_t GROUP BY coalesce(name_of(a - 4), ''), share(a + 1) * 2
+SELECT CASE WHEN a IS NOT NULL THEN name_of(inc(a)) END, CASE a WHEN 0 THEN name_of(inc(a)) END, a IN (5, 7) OR share(inc(a)) > 0 FROM i_t GROUP BY a
+SELECT id, lag(id, fee(1, id)) OVER (ORDER BY id) FROM i_t
+CREATE MATERIALIZED VIEW kinds AS SELECT id, pg_typeof(a)::text FROM i_t
 SELECT DISTINCT inc(a) FROM i_t ORDER BY inc(a) LIMIT 2
 SELECT inc(a), rank() OVER (PARTITION BY fee(1, a) ORDER BY inc(a)) FROM i_t GROUP BY a
 SELECT inc(a) IN (SELECT id FROM i_t) FROM i_t GROUP BY inc(a)
@@ -62,6 +67,11 @@ SELECT to_json(t)::text FROM names('') t (w)
 CREATE OR REPLACE FUNCTION inc(y int) RETURNS int IMMUTABLE RETURN y + 1
 CREATE FUNCTION twice() RETURNS int STABLE VOLATILE RETURN 1
 CREATE FUNCTION twice(int) RETURNS int STRICT CALLED ON NULL INPUT RETURN 1
+SELECT to_json(j)::text FROM (ids() x JOIN ids() y USING (id)) j
+CREATE FUNCTION "greatest"(x int, y int) RETURNS int RETURN 0; CREATE VIEW own_name AS SELECT 1 AS n
+CREATE OR REPLACE VIEW own_name AS SELECT "greatest"(1, 2) AS n, greatest(1, 2), 'own_name'::regclass::text
+TABLE own_name
+SELECT set_config('i.most', max(id)::text, false), current_setting('i.most') FROM i_t
 -- Which function a call means
 CREATE FUNCTION initcap(text) RETURNS text RETURN 'mine'; CREATE FUNCTION sum(x int[]) RETURNS int RETURN x[1] + x[2]
 CREATE FUNCTION version(int) RETURNS text RETURN 'mine'; CREATE FUNCTION unnest(int) RETURNS SETOF int LANGUAGE sql AS 'SELECT -$1'

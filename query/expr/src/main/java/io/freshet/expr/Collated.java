@@ -25,6 +25,15 @@ public record Collated(Collation collation, Strength strength) {
         EXPLICIT
     }
 
+    /** Whether a column or a clause gave it, and not a database. */
+    public boolean isOwn() {
+        return strength.compareTo(Strength.IMPLICIT) >= 0;
+    }
+
+    public boolean isConflict() {
+        return collation.order().provider() == Collation.Provider.CONFLICT;
+    }
+
     /** As a subquery's result has it, seen from outside. */
     public Collated asColumn() {
         return strength == Strength.EXPLICIT ? new Collated(collation, Strength.IMPLICIT) : this;

@@ -435,9 +435,14 @@ public final class Replacements {
             end(
                     request -> request.view.relation() == view.relation()
                             || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
+                    // Two that were run again without end would overtake each other for ever.
                     own.precedesCommit()
-                            ? CatalogEdit.changedMeanwhile("materialized view " + view.name())
-                                    .error()
+                            ? new SqlError(
+                                    SqlState.SERIALIZATION_FAILURE,
+                                    CatalogEdit.changedMeanwhile("materialized view " + view.name())
+                                            .error()
+                                            .message(),
+                                    AFTER_THE_SWITCH)
                             : concurrent(view, fate));
         });
     }

@@ -187,9 +187,11 @@ class FollowedMeaningsTest {
     @Test
     void anExportNamesTheViewThatItLacks() {
         create("v", "SELECT state FROM shop.orders");
+        run("CREATE VIEW over_v AS TABLE v; COMMENT ON VIEW over_v IS 'x'; GRANT SELECT ON v TO PUBLIC");
         dropState();
 
-        assertThat(Export.of(catalog, SystemObjects.NONE).statements()).noneMatch(each -> each.contains("VIEW"));
+        assertThat(Export.of(catalog, SystemObjects.NONE).statements())
+                .noneMatch(each -> each.contains("VIEW") || each.contains("public.v"));
         assertThatThrownBy(Export.of(catalog, SystemObjects.NONE)::whole)
                 .hasMessageContaining("lacks materialized view v");
     }
@@ -197,16 +199,36 @@ class FollowedMeaningsTest {
     @Test
     void aPlainViewOfLiteralsAndADefaultFollowTheDatabaseBesideThem() {
         follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());
-        for (Parsed parsed : Sql.parse("CREATE VIEW labels AS SELECT upper('é') AS label;"
-                + "CREATE FUNCTION title(word text DEFAULT upper('é')) RETURNS text RETURN word")) {
-            Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);
-            catalog = catalog.apply(
-                    ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).changes());
-        }
+        run("CREATE VIEW labels AS SELECT upper('é') AS label;"
+                + "CREATE FUNCTION title(word text DEFAULT upper('é')) RETURNS text RETURN word");
 
         assertThat(bind("v", "SELECT label, title() FROM shop.orders, labels").plan())
                 .isEqualTo(bind("w", "SELECT label, title(upper('é')) FROM shop.orders, (SELECT upper('é') AS label) l")
                         .plan());
+    }
+
+    @Test
+    void aFunctionsTextKeepsItsDatabasesCollationBesideABuiltInTable() {
+        follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());
+        run(
+                "CREATE TABLE s.picked (id int PRIMARY KEY);"
+                        + "CREATE FUNCTION state_of(x int) RETURNS text RETURN (SELECT state::text FROM shop.orders WHERE k = x)");
+
+        assertThat(bind("v", "SELECT state_of(id) FROM s.picked")
+                        .columns()
+                        .getFirst()
+                        .type()
+                        .collation()
+                        .name())
+                .isEqualTo("en-x-icu");
+    }
+
+    private void run(String definitions) {
+        for (Parsed parsed : Sql.parse(definitions)) {
+            Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);
+            catalog = catalog.apply(
+                    ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).changes());
+        }
     }
 
     private void dropState() {

@@ -91,6 +91,35 @@ class RenewalTest {
     }
 
     @Test
+    void orAsTheBodyOfTheFunctionThatItGroupsBy() {
+        catalog = catalog.apply(bind(catalog, "CREATE FUNCTION tidy(x text) RETURNS text RETURN upper(x)"));
+        // The calls stand at the same places in both texts, as the stored wording has them.
+        String query = "SELECT %-8s FROM s.t GROUP BY tidy(c)";
+        ViewDef v = view(query.formatted("''::text"));
+        ViewDef old = new ViewDef(
+                v.id(),
+                v.storedName(),
+                query.formatted("upper(c)"),
+                v.columns(),
+                v.plan(),
+                v.sources(),
+                v.relation(),
+                v.since(),
+                v.references(),
+                v.failure(),
+                v.timeZone(),
+                v.dialect(),
+                v.writtenAt(),
+                v.called(),
+                v.wording());
+        catalog = catalog.apply(new CatalogChange.CreateView(old));
+
+        catalog = catalog.apply(Replanner.raise(catalog, old, old.version() + 1, _ -> {}, ids::incrementAndGet));
+
+        assertThat(catalog.replacements().drafts()).singleElement().matches(draft -> draft.failure() == null);
+    }
+
+    @Test
     void aDroppedColumnThatCouldNotBeNullIsStillNotNull() {
         catalog = catalog.apply(bind(catalog, "CREATE TABLE s.u (id int PRIMARY KEY, gone int NOT NULL)"));
         String query = "SELECT id FROM s.u WHERE gone IS NOT NULL";

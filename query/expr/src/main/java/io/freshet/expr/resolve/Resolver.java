@@ -337,20 +337,30 @@ public final class Resolver {
     /** The arguments of a function in SQL as its body sees them: all with the call's collation, which is not explicit there. */
     public List<Expr> asParameters(List<Expr> arguments) {
         Collated common = conventions.collationOf(arguments);
+        if (common == null || !common.isOwn() || common.isConflict()) {
+            return arguments;
+        }
         return arguments.stream()
-                .map(argument -> common != null
-                                && argument.type().isCollatable()
-                                && !common.asColumn()
-                                        .equals(argument.type().scalar().collated())
+                .map(argument -> argument.type().isCollatable()
                         ? Conventions.relabel(argument, argument.type().with(common.asColumn()))
                         : argument)
                 .toList();
     }
 
-    /** What a function's body gives, with the collation of these arguments or else the default, whatever the body has read. */
+    /** What a function's body gives, with the collation of these arguments, or else the default of the database that it comes from. */
     public Expr asResult(Expr value, List<Expr> arguments) {
-        return value.type().isCollatable()
-                ? Conventions.relabel(value, value.type().with(conventions.collationOf(arguments)))
+        if (!value.type().isCollatable()) {
+            return value;
+        }
+        Collated common = conventions.collationOf(arguments);
+        if (common != null && common.isOwn()) {
+            return common.isConflict()
+                    ? value
+                    : Conventions.relabel(value, value.type().with(common));
+        }
+        Collated ofBody = value.type().scalar().collated();
+        return ofBody != null && ofBody.isOwn()
+                ? Conventions.relabel(value, value.type().with(conventions.defaultOf(List.of(value))))
                 : value;
     }
 

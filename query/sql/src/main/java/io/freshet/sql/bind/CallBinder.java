@@ -137,7 +137,7 @@ final class CallBinder {
     }
 
     private Expr isReadable(Expr text, Expr typeName) {
-        if (!(typeName instanceof Expr.Literal(Datum.Bytes name, SqlType _))) {
+        if (!(WrittenCalls.folded(typeName) instanceof Expr.Literal(Datum.Bytes name, SqlType _))) {
             throw SqlException.unsupported("pg_input_is_valid() with a type that is not a constant");
         }
         SqlType type = expressions

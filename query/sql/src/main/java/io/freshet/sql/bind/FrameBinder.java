@@ -19,6 +19,7 @@ import io.freshet.sql.bind.Windows.Window;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Sort;
+import io.freshet.sql.rel.WrittenCalls;
 import java.util.List;
 
 /** Binds a window's definition: its partitioning, order and frame. */
@@ -133,7 +134,7 @@ final class FrameBinder {
     }
 
     private static Expr.Literal offset(Expr amount) {
-        if (!(amount instanceof Expr.Literal offset)) {
+        if (!(WrittenCalls.folded(amount) instanceof Expr.Literal offset)) {
             throw SqlException.unsupported("a frame offset that is not constant");
         }
         if (offset.value().isNull()) {

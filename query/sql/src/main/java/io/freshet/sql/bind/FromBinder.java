@@ -113,9 +113,13 @@ final class FromBinder {
         };
         Rel rel = join(join.keeps(), left.rel(), right.rel(), matching.condition);
         context.rows.noteJoin(join.keeps(), left.rel(), right.rel());
+        Namespace names = new Namespace(both.ranges(), matching.fields).as(join.alias());
+        if (join.alias() != null && context.bindsAs(6)) {
+            context.rows.noteJoinAlias(names.ranges().getFirst());
+        }
         return new Input(
                 rel,
-                new Namespace(both.ranges(), matching.fields).as(join.alias()),
+                names,
                 join.keeps() == From.Side.RIGHT
                         ? Orders.ofJoin(right, left, context)
                         : Orders.ofJoin(left, right, context));

@@ -54,7 +54,7 @@ final class FunctionCalls {
         List<Expr> arguments = arguments(function, given);
         Expr value = value(function, arguments);
         return context.mayGroup(scope) && !ColumnIds.usedBy(arguments).isEmpty()
-                ? context.repeated(new WrittenCalls.Call(function.id(), arguments, value).toExpr(), 1)
+                ? new WrittenCalls.Call(function.id(), arguments, value).toExpr()
                 : value;
     }
 

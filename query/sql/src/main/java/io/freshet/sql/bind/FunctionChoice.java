@@ -85,9 +85,13 @@ final class FunctionChoice {
 
     /** Whether the call may be of such a function. SQL's own forms, such as COALESCE and AT TIME ZONE, never are. */
     boolean mayCompete(Name name) {
-        return name.start() >= 0
-                && !KEYWORDS.matcher(name.name()).matches()
-                && !candidates(name).isEmpty();
+        return name.start() >= 0 && !isKeyword(name) && !candidates(name).isEmpty();
+    }
+
+    /** A name in quotes is none. */
+    private static boolean isKeyword(Name name) {
+        return KEYWORDS.matcher(name.name()).matches()
+                && name.end() - name.start() == name.name().length();
     }
 
     /** Whether one suits the arguments better than any of PostgreSQL's own. Between the same parameters, the search path decides. */

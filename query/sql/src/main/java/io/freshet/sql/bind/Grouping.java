@@ -182,7 +182,9 @@ final class Grouping {
         int before = rebound;
         Expr rewritten =
                 withKeys(level.unwritten.marked(expression), isStored() || context.subqueries.occurIn(expression));
-        return rebound == before ? rewritten : new Guards(context.subqueries, true).restored(rewritten);
+        return rebound == before || !context.subqueries.occurIn(rewritten)
+                ? rewritten
+                : new Guards(context.subqueries, true).restored(Unwritten.plain(rewritten));
     }
 
     /** Earlier releases took a key however it was written, and their views must still be planned. */
@@ -192,6 +194,21 @@ final class Grouping {
 
     /** @param lenient whether a key that is written in another way will do, where the query would otherwise be refused */
     private Expr withKeys(Expr marked, boolean lenient) {
+        try {
+            return withWrittenKeys(marked, lenient);
+        } catch (SqlException ungrouped) {
+            // For release 0.4.0 the body of a call was a key too.
+            Expr body = WrittenCalls.inlined(Unwritten.plain(marked));
+            return keys.keySet().stream()
+                    .filter(key -> context.references != null
+                            && WrittenCalls.inlined(key).equals(body))
+                    .findFirst()
+                    .map(this::columnOf)
+                    .orElseThrow(() -> ungrouped);
+        }
+    }
+
+    private Expr withWrittenKeys(Expr marked, boolean lenient) {
         Expr plain = Unwritten.plain(marked);
         Column key = keys.get(plain);
         if (key != null
@@ -252,7 +269,8 @@ final class Grouping {
             }
             return withKeys(call.value(), lenient);
         }
-        if (arguments.equals(written) || call.function() == WrittenCalls.NO_FUNCTION) {
+        if (arguments.equals(Lists.map(written, WrittenCalls::inlined))
+                || call.function() == WrittenCalls.NO_FUNCTION) {
             return Exprs.replaceColumns(call.value(), part -> keys.containsKey(part) ? columnOf(part) : column(part));
         }
         rebound++;

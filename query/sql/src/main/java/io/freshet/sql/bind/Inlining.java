@@ -75,6 +75,11 @@ final class Inlining {
         }
     }
 
+    /** Whether this definition's own text is being bound. */
+    boolean isOpen(long id) {
+        return open.contains(id);
+    }
+
     FunctionHeader headerOf(InlinedDef.Function function) {
         return headers.computeIfAbsent(
                 function.header(), text -> Parser.parseHeader(text).header());

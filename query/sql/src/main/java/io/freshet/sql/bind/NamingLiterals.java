@@ -70,7 +70,7 @@ final class NamingLiterals {
         Catalog catalog = context.catalog();
         new Names(context)
                 .relation(name)
-                .filter(found -> found.kind() != ObjectKind.INDEX)
+                .filter(found -> found.kind() != ObjectKind.INDEX && !wouldCloseACycle(found.id()))
                 .ifPresent(found -> {
                     context.text.mention(
                             name,
@@ -83,6 +83,11 @@ final class NamingLiterals {
                                     .map(Plan.TableScan::new))
                             .ifPresent(context.text::name);
                 });
+    }
+
+    /** A view may not depend on itself, so its own name stays a mere name. */
+    private boolean wouldCloseACycle(long relation) {
+        return context.inlining.isOpen(relation);
     }
 
     private void noteFunction(Name name, String parameters) {

@@ -87,20 +87,21 @@ final class OwnRows {
 
     /** Notes a SELECT that has no set-returning result. */
     void noteSelect(Query.Select select, Namespace names, Expr where, boolean grouped) {
-        if (!context.effects.volatileCalls().isEmpty()
-                && ((grouped && select.groupBy() == null)
-                        || (select.groupBy() == null
-                                && select.from().stream()
-                                        .filter(item -> !hasOneRowAtMost(item))
-                                        .allMatch(From.Relation.class::isInstance)
+        if (!context.effects.volatileCalls().isEmpty() && hasOneRowAtMost(select, names, where, grouped)) {
+            singleRows.add(select);
+        }
+    }
+
+    boolean hasOneRowAtMost(Query.Select select, Namespace names, Expr where, boolean grouped) {
+        List<From> others =
+                select.from().stream().filter(item -> !hasOneRowAtMost(item)).toList();
+        return select.groupBy() == null
+                && (grouped
+                        || (others.stream().allMatch(From.Relation.class::isInstance)
                                 && names.ranges().stream()
                                                 .filter(range -> picksByKey(where, range))
                                                 .count()
-                                        == select.from().stream()
-                                                .filter(From.Relation.class::isInstance)
-                                                .count()))) {
-            singleRows.add(select);
-        }
+                                        == others.size()));
     }
 
     private boolean hasOneRowAtMost(From item) {

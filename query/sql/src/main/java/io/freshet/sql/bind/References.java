@@ -180,7 +180,7 @@ final class References {
         return new Input(
                 rows.rel(),
                 Namespace.of(new Namespace.Range(called.schema(), called.name(), known, range.keys())),
-                context.bindsAs(6) ? now.order() : List.of());
+                context.bindsAs(6) || context.restates() ? now.order() : List.of());
     }
 
     /** A column that was needed may have been so only as a part of its table's whole row, which then does without it. */

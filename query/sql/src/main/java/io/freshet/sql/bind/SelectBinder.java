@@ -81,7 +81,11 @@ final class SelectBinder {
         List<Expr> unused = unusedWindowItems(expressions);
         Grouping grouping = grouping(outputs);
         context.settings.check(
-                resultCalls, whereCalls, laterCalls, !select.from().isEmpty() || !listedSets.isEmpty());
+                resultCalls,
+                whereCalls,
+                laterCalls,
+                () -> !listedSets.isEmpty()
+                        || !context.ownRows.hasOneRowAtMost(select, scope.names(), where, grouping != null));
         List<Field> fields = outputs.fields();
         if (select.distinct()) {
             fields = Lists.map(fields, field -> field.with(context.comparable(field.value())));

@@ -7,6 +7,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.sql.rel.ColumnIds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +39,13 @@ final class SettingUses {
     }
 
     /** Checks the calls of one SELECT, from those in its results on. Those of WHERE follow them, but PostgreSQL makes them first. */
-    void check(int results, int where, int rest, boolean mayHaveRows) {
+    void check(int results, int where, int rest, BooleanSupplier mayHaveRows) {
         for (int change = results; change < uses.size(); change++) {
             Use use = uses.get(change);
             for (int read = results; use.changes && read < uses.size(); read++) {
                 boolean isTested = change < where && read >= where && read < rest;
-                boolean byTurns = mayHaveRows && (read < change || use.takesColumns) && !uses.get(read).takesColumns;
-                if (use.isSeenBy(uses.get(read)) && (isTested || byTurns)) {
+                boolean byTurns = (read < change || use.takesColumns) && !uses.get(read).takesColumns;
+                if (use.isSeenBy(uses.get(read)) && (isTested || (byTurns && mayHaveRows.getAsBoolean()))) {
                     throw SqlException.unsupported(
                             "current_setting() of what set_config() changes in the same SELECT, in its condition or from row to row,");
                 }

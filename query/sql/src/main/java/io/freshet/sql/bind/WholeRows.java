@@ -29,6 +29,8 @@ final class WholeRows {
     /** The results of functions in FROM that give one column, and so a value rather than a row. */
     private final Set<Expr> scalars = new HashSet<>();
 
+    private final Set<Namespace.Range> joinAliases = new HashSet<>();
+
     /** The fields of each row that has been made JSON. */
     private final Map<Expr, List<Expr>> jsonRows = new HashMap<>();
 
@@ -90,6 +92,11 @@ final class WholeRows {
         }
     }
 
+    /** The alias of a join stands for a row, even if its only column is a function's. */
+    void noteJoinAlias(Namespace.Range range) {
+        joinAliases.add(range);
+    }
+
     void noteScalar(Expr column) {
         scalars.add(column);
     }
@@ -97,7 +104,7 @@ final class WholeRows {
     /** The value that a function's name stands for, if it gives one column. */
     Optional<Expr> scalar(Namespace.Range range) {
         return Field.values(range.fields()).stream()
-                .filter(value -> range.fields().size() == 1 && scalars.contains(value))
+                .filter(value -> range.fields().size() == 1 && scalars.contains(value) && !joinAliases.contains(range))
                 .findFirst();
     }
 

@@ -18,6 +18,7 @@ import io.freshet.sql.ast.Expression.Call;
 import io.freshet.sql.ast.WindowSpec;
 import io.freshet.sql.bind.Windows.Window;
 import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.WrittenCalls;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -169,7 +170,7 @@ final class WindowBinder {
                     SqlState.UNDEFINED_FUNCTION,
                     "function " + function + " does not exist for a count of type " + argument.type());
         }
-        if (resolver.cast(argument, SqlType.INT4, CastContext.IMPLICIT)
+        if (resolver.cast(WrittenCalls.folded(argument), SqlType.INT4, CastContext.IMPLICIT)
                 instanceof Expr.Literal(Datum.Word(long value), SqlType _)) {
             return value;
         }

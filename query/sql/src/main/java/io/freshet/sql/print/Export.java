@@ -11,6 +11,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.CreationOrder;
+import io.freshet.plan.Dependents;
 import io.freshet.plan.IndexDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
@@ -31,8 +32,10 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,7 @@ public final class Export {
     private final SystemObjects system;
     private final List<String> statements = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
+    private final Set<Long> lacking = new HashSet<>();
     private String zone = "";
 
     /**
@@ -89,16 +93,26 @@ public final class Export {
                 .filter(table -> catalog.followed(table.source()).isEmpty())
                 .forEach(export::write);
         for (long id : CreationOrder.of(catalog)) {
+            if (export.lacking.contains(id)) {
+                export.failures.add(original.object(id).orElseThrow() + ", since it uses what is left out");
+                continue;
+            }
             try {
                 catalog.viewOfRelation(id).ifPresent(export::write);
                 catalog.inlined(id).ifPresent(export::write);
             } catch (SqlException e) {
                 export.failures.add(original.object(id).orElseThrow() + ", since " + e.getMessage());
+                export.lacking.add(id);
+                export.lacking.addAll(Dependents.of(id, catalog));
             }
         }
         catalog.roles().all().forEach(export::writeGrants);
-        catalog.sinks().forEach(export::write);
-        catalog.properties(Property.class).filter(Property::isDeclared).forEach(export::write);
+        catalog.sinks().stream()
+                .filter(sink -> !export.lacking.contains(sink.relation()))
+                .forEach(export::write);
+        catalog.properties(Property.class)
+                .filter(property -> property.isDeclared() && !export.lacking.contains(property.object()))
+                .forEach(export::write);
         postponed.forEach(function -> export.add("ALTER FUNCTION "
                 + catalog.inlined(function.id()).orElseThrow().name().quoted()
                 + list(Lists.map(function.signature(), SqlType::toSql)) + " RENAME TO "
@@ -154,6 +168,7 @@ public final class Export {
     /** In the order of their texts, since ids are random, and two exports should differ only where their catalogs do. */
     private void writeGrants(RoleDef role) {
         role.grants().entrySet().stream()
+                .filter(grant -> !lacking.contains(grant.getKey()))
                 .flatMap(grant -> catalog.object(grant.getKey()).stream()
                         .map(object ->
                                 "GRANT " + String.join(", ", Lists.map(grant.getValue(), Privilege::name)) + " ON "

@@ -3,6 +3,7 @@ package io.freshet.sql.rel;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Evaluator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,11 @@ public final class WrittenCalls {
         return Exprs.anyMatch(expression, node -> of(node) != null)
                 ? Exprs.transform(expression, WrittenCalls::body)
                 : expression;
+    }
+
+    /** For a place that takes only a constant. */
+    public static Expr folded(Expr expression) {
+        return Evaluator.fold(inlined(expression));
     }
 
     /** Any other node is itself. */
