@@ -1,10 +1,10 @@
 # A name shows its old view on a cut-off gateway until the shard has heard
 
-No script. Found by `NameHistorySimulationTest`, at seed 4. **Open.**
+Script: `wrong/name-shows-its-old-view-until-the-shard-has-heard`. Found by `NameHistorySimulationTest`, at seed 4, and shown on real processes by a model testing the fixes. **Open.**
 
 **How it shows.** Just after a swap, one gateway shows the new view, and then one that is cut off from the controller shows the old one, at the same frontier and `now()`.
 
-**Likely cause.** Such a gateway learns of a swap from [the old view's shard](gateway-shows-a-lagging-view-after-its-name-has-passed.md). The controller tells gateways at once, and shards 10 ms and a commit later. If the shard is cut off too, and the view is behind, that lasts as long as the cut.
+**Likely cause.** Such a gateway learns of a swap from [the old view's shard](gateway-shows-a-lagging-view-after-its-name-has-passed.md). The controller tells gateways at once, and shards 10 ms and a commit later. If the shard is cut off too, and the view is behind, that lasts as long as the cut, and the name's frontier goes back.
 
 | Option | Why not |
 | --- | --- |
