@@ -117,6 +117,12 @@ final class Senders {
                 && !relation.identity().isEmpty()) {
             findings.doubt(table, "it had a key for a while");
         }
+        if (isLeaf
+                && !fields.containsKey(oid)
+                && relation.names().containsAll(table.keyOf(oid))
+                && !logsKey(table, relation.names(), relation)) {
+            findings.doubt(table, "a partition had another replica identity for a while");
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // This is asked for every change.

@@ -252,6 +252,24 @@ class PostgresEvidenceTest {
     }
 
     @Test
+    void aPartitionsPassingIdentityIsNoticedThroughTheRoot() {
+        try (Following source = Following.start(
+                "passing_identity",
+                Following.shared(2),
+                "ALTER PUBLICATION freshet SET (publish_via_partition_root)",
+                "CREATE TABLE t (id int, n int NOT NULL, body text STORAGE EXTERNAL) PARTITION BY LIST (id)",
+                "CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id), UNIQUE (n)) DEFAULT",
+                "INSERT INTO t SELECT i, i, repeat(i::text, 4000) FROM generate_series(1, 2) i")) {
+            source.createView("passing_identity_v", ALL);
+            source.assertSame("passing_identity_v", ALL);
+            source.write("""
+                    ALTER TABLE t1 REPLICA IDENTITY USING INDEX t1_n_key, DROP CONSTRAINT t1_pkey; UPDATE t SET id = 3 - id;
+                    ALTER TABLE t1 ADD PRIMARY KEY (id), REPLICA IDENTITY DEFAULT""");
+            source.assertSame("passing_identity_v", ALL);
+        }
+    }
+
+    @Test
     void aChildThatRejoinsItsParentIsReadByItsPresentColumns() {
         try (Following source = Following.start(
                 "rejoined",
