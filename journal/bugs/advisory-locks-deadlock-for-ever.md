@@ -10,6 +10,8 @@
 
 **Weighed and dropped.** PostgreSQL fails whichever waiter looks first, under a lock on its whole table of locks. Without that lock, two that looked at once would both fail.
 
+**A bug of the fix.** A waiter stopped polling for the censuses, so beside a paused gateway its `lock_timeout` came 4 s late. A model testing the fix found that (`promise/lock-timeout-is-late-while-a-gateway-is-paused`). It now polls on.
+
 **Test.** `DeadlocksTest`, and `ActivityTest.aDeadlockFailsOneStatementAndTheOthersGoOn`.
 
 **Cost.** Two calls to each other gateway a second, for each such waiter. The code is new, so it needs cluster version 6.

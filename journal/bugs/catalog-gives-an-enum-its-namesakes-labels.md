@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the followed columns whenever the catalogs are listed anew.
 
-**Left.** A result's column still has the OID that is made from the name. A client that looks that up finds the first source's enum.
+**Left.** A result's column still has the OID that is made from the name. A client that looks that up finds the first source's enum. A role that can't see that one at first found none (`wrong/enum-of-a-second-source-has-no-row-in-pg-type`, by a model testing the fix), and now finds its own.

@@ -153,19 +153,22 @@ class HoldTest {
     }
 
     @Test
-    void aSuperuserWhoInstallsAgainTakesOverNobodysFunction() throws Exception {
+    void aSuperuserWhoInstallsAgainTakesOverNoFunctionOfTheOwners() throws Exception {
         Hold hold = holdFor("passed_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
-            session.execute("CREATE ROLE passed_source; CREATE ROLE passed_third; CREATE PUBLICATION p");
+            String database = session.one("SELECT current_database()", row -> row.getString(1));
+            session.execute("CREATE ROLE passed_source; CREATE ROLE passed_owner; CREATE PUBLICATION p");
+            session.execute("GRANT CREATE ON DATABASE " + database + " TO passed_owner; SET ROLE passed_owner");
             Layout layout = Publication.describe(session, "p").layout();
             hold.install(session, layout);
             String who = hold.schema() + ".who()";
             session.execute("CREATE FUNCTION " + who + " RETURNS text SECURITY DEFINER RETURN current_user");
-            session.execute("ALTER FUNCTION " + who + " OWNER TO passed_third");
+            session.execute("REVOKE UPDATE ON " + hold.schema() + ".gate FROM passed_owner; RESET ROLE");
 
             hold.install(session, layout);
 
-            assertThat(session.all("SELECT " + who, row -> row.getString(1))).containsExactly("passed_third");
+            assertThat(session.<String>one("SELECT " + who, row -> row.getString(1)))
+                    .isEqualTo("passed_owner");
         }
     }
 

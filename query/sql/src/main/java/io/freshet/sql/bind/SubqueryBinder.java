@@ -12,6 +12,7 @@ import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.ast.Query;
+import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
@@ -42,6 +43,11 @@ final class SubqueryBinder {
         boolean mayAct = context.sessionCalls().stream()
                 .skip(earlierCalls)
                 .anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND));
+        if (mayAct
+                && context.effects.kinds().contains(Effect.ACTS)
+                && !rows.free().isEmpty()) {
+            throw SqlException.unsupported("a function of the session that acts, in a correlated EXISTS,");
+        }
         Expr exists = exists(mayAct ? firstOf(rows) : rows, Exprs.TRUE);
         if (!context.mayGroup(scope)) {
             return exists;

@@ -43,6 +43,14 @@ final class EnumNamesakes {
                 : Optional.empty();
     }
 
+    /** A type of {@link #listed} columns, as results have it. */
+    static SqlType inResults(SqlType type) {
+        return type.detail() instanceof Enumeration own && own.schema().contains(MARK)
+                ? type.withDetail(new Enumeration(
+                        own.schema().substring(own.schema().indexOf(MARK) + 1), own.name(), own.labels(), own.ids()))
+                : type;
+    }
+
     /** The columns, with the types that the catalogs give them. */
     List<ColumnDef> listed(List<ColumnDef> columns) {
         return sources.isEmpty() ? columns : columns.stream().map(this::listed).toList();

@@ -77,7 +77,7 @@ final class Types {
     static Map<Long, SqlType> enums(Image image) {
         return image.once("enums", () -> {
             Map<Long, SqlType> enums = new TreeMap<>();
-            ofColumns(image)
+            Stream.concat(ofColumns(image), ofColumns(image).map(EnumNamesakes::inResults))
                     .filter(type -> type.kind() == TypeKind.ENUM)
                     .flatMap(type -> Stream.of(type, type.array()))
                     .forEach(type -> enums.putIfAbsent((long) type.oid(), type));

@@ -1,6 +1,7 @@
 package io.freshet.gateway.system;
 
 import io.freshet.core.ClusterVersion;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -15,8 +16,10 @@ import io.freshet.gateway.settings.Setting;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** {@code pg_advisory_lock} and its like, with which migration tools keep out of each other's way. */
 final class LockFunctions {
@@ -98,6 +101,8 @@ final class LockFunctions {
         long start = env.nanoTime();
         long patience = TimeUnit.MILLISECONDS.toNanos(caller.settings().millis(Setting.LOCK_TIMEOUT));
         long[] polls = {0};
+        AtomicReference<CompletableFuture<Optional<SqlError>>> look =
+                new AtomicReference<>(CompletableFuture.completedFuture(Optional.empty()));
         CompletableFuture<Done> taken =
                 Futures.repeat(() -> tryTake(caller, job, claim).thenCompose(isTaken -> {
                     if (isTaken) {
@@ -107,19 +112,17 @@ final class LockFunctions {
                         throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
                     }
                     caller.activity().await(claim);
-                    return Futures.againAfter(
-                            ++polls[0] % POLLS_TO_A_LOOK == 0 ? failIfDeadlocked(caller, job) : job.sleep(POLL));
+                    // Polling goes on meanwhile, since a census waits for any silent gateway.
+                    if (look.get().isDone()) {
+                        look.get().join().ifPresent(error -> {
+                            throw error.toException();
+                        });
+                        if (++polls[0] % POLLS_TO_A_LOOK == 0 && ClusterVersion.spoken() >= 6) {
+                            look.set(Deadlocks.judge(caller.directory(), claim.pid()));
+                        }
+                    }
+                    return Futures.againAfter(job.sleep(POLL));
                 }));
         return Futures.andFinally(taken, () -> caller.activity().await(null)).thenApply(_ -> Datum.of(""));
-    }
-
-    private static CompletableFuture<?> failIfDeadlocked(Caller caller, Job job) {
-        return ClusterVersion.spoken() < 6
-                ? Futures.done()
-                : job.await(Deadlocks.judge(
-                                caller.directory(), caller.activity().pid()))
-                        .thenAccept(verdict -> verdict.ifPresent(error -> {
-                            throw error.toException();
-                        }));
     }
 }

@@ -247,6 +247,16 @@ class ActivityTest {
         }
     }
 
+    @Test
+    void aLockInACorrelatedExistsIsRefused() throws SQLException {
+        String query = """
+                SELECT FROM (VALUES (1)) o (n)
+                WHERE EXISTS (SELECT FROM (VALUES (1), (2)) t (k) WHERE k = n AND pg_try_advisory_lock(4002, k))""";
+        try (Client client = Client.of(1)) {
+            assertThat(client.error(query)).isEqualTo("0A000");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ROLLBACK TO s", "SELECT 1 / 0"})
     void aTransactionsLockEndsWithItsSavepoint(String end) throws Exception {
