@@ -43,7 +43,7 @@ record CatalogRows(Session session) {
                    relfilenode, reltoastrelid,
                    EXISTS (SELECT FROM pg_index JOIN pg_class x ON x.oid = indexrelid
                            WHERE indrelid = c.oid AND x.relfilenode::int8 = c.relfilenode::int8 + 1),
-                   has_table_privilege(c.oid, 'SELECT'), has_schema_privilege(n.oid, 'USAGE'), row_security_active(c.oid),
+                   has_table_privilege(c.oid, 'SELECT') IS NOT FALSE, has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE, row_security_active(c.oid),
                    reltablespace,
                    ARRAY(SELECT a.attname::text FROM pg_constraint k JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
                          WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable ORDER BY attnum),

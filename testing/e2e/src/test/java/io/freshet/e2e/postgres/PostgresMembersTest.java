@@ -113,6 +113,43 @@ class PostgresMembersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoTheyKeepASnapshotFromEnding(boolean partitioned) throws SQLException {
+        String name = "endless_" + partitioned;
+        String member =
+                "CREATE TABLE visitor " + (partitioned ? "PARTITION OF t DEFAULT" : "(PRIMARY KEY (id)) INHERITS (t)");
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare(
+                        name,
+                        servers,
+                        "CREATE TABLE t (id int PRIMARY KEY)" + (partitioned ? " PARTITION BY LIST (id)" : ""),
+                        member,
+                        "CREATE TABLE calm (id int PRIMARY KEY); INSERT INTO calm VALUES (1)");
+                Connection altering = source.connect(source.primary)) {
+            try (Writer _ = new Writer(_ -> Following.rows(
+                    altering, "BEGIN", "DROP TABLE visitor", member, "INSERT INTO visitor VALUES (1)", "COMMIT"))) {
+                servers.relay(servers.standby()).setDelay(Duration.ofMillis(3));
+                run(servers.createSource(name));
+                source.createView(name + "_calm", "TABLE $.calm");
+                source.assertSame(name + "_calm", "TABLE $.calm");
+            }
+            source.createView(name + "_v", ALL);
+            source.assertSame(name + "_v", ALL);
+
+            servers.cut();
+            source.write(
+                    "ALTER PUBLICATION freshet SET (publish_via_partition_root = false)",
+                    "INSERT INTO calm VALUES (2)");
+            try (Writer _ = new Writer(_ -> Following.rows(
+                    altering, "BEGIN", "DROP TABLE visitor", member, "INSERT INTO visitor VALUES (2)", "COMMIT"))) {
+                servers.heal();
+                source.assertSame(name + "_calm", "TABLE $.calm");
+            }
+            source.assertSame(name + "_v", ALL);
+        }
+    }
+
     @Test
     void noFrontierPassesDdlThatHasCommittedOnADecodedPrimaryAndIsNotYetVisible() throws SQLException {
         try (PostgresCluster servers = new PostgresCluster();

@@ -105,6 +105,11 @@ final class Copier {
         return whole;
     }
 
+    /** The copies that lack rows. */
+    List<PartCopy> unfinished() {
+        return turns.stream().map(job -> job.copy).toList();
+    }
+
     CopySummary summary() {
         return CopySummary.of(jobs.values(), id -> definitionOf(id).qualifiedName());
     }
@@ -276,7 +281,10 @@ final class Copier {
 
     private void purge(PartCopy copy) {
         long id = copy.tableId();
-        if (copy.part().tag() == Keys.WHOLE) {
+        // Only a snapshot's fence has earlier rows: those of the parts that had gone when it began.
+        boolean wasInSnapshot = copiesOf(id).stream()
+                .anyMatch(each -> each.isPurging() && each.part().equals(PartCopy.FENCE));
+        if (wasInSnapshot || copy.part().tag() == Keys.WHOLE) {
             attempt.append(new Command.Forget(id));
             attempt.append(new Command.Define(definitionOf(id)));
         } else {
@@ -290,7 +298,9 @@ final class Copier {
         }
         replan(
                 attempt.head(),
-                plan -> copiesOf(id).stream().filter(PartCopy::isPurging).forEach(plan::startPurged));
+                plan -> copiesOf(id).stream()
+                        .filter(each -> wasInSnapshot || each.isPurging())
+                        .forEach(plan::startPurged));
     }
 
     /** Rows that were updated before their chunks were read, and then moved to where it had been, lack the values that were left alone. */

@@ -53,6 +53,11 @@ final class Restlessness {
         streaks.values().removeIf(streak -> isOver(streak) && head >= streak.position());
     }
 
+    boolean isRestless(long tableId) {
+        Streak streak = streaks.get(tableId);
+        return streak != null && streak.restless();
+    }
+
     boolean hasCalmed(long tableId) {
         Streak streak = streaks.get(tableId);
         return streak == null || !streak.restless() || isOver(streak);

@@ -10,6 +10,7 @@ import io.freshet.connect.capture.log.Command;
 import io.freshet.connect.capture.log.PartCopy;
 import io.freshet.connect.capture.log.Revision;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class TableKeeper {
     private final Copier copier;
     private final Restlessness restlessness;
     private final UnusedTables unused;
+    private final SnapshotRounds rounds = new SnapshotRounds();
 
     /** The tables that a folder of format 4 or earlier was copying, for which it kept no progress. */
     private final List<Long> unplanned;
@@ -166,12 +168,19 @@ final class TableKeeper {
         Set<Long> unsettled = copier.tablesCopiedBeside();
         settledAtNanos = unsettled.isEmpty() ? now : settledAtNanos;
         Set<Long> whole = copier.wholeTables();
+        Set<Long> ready = whole.stream().filter(restlessness::hasCalmed).collect(Collectors.toSet());
+        boolean leavesTheRest = snapshot != Revision.Snapshot.NONE
+                && rounds.areOver(copier.unfinished(), restlessness)
+                && !ready.isEmpty();
         // The position just after the head may have been used.
         whole.removeIf(id -> unsettled.contains(id) ? attempt.head() < soundFrom : !restlessness.hasCalmed(id));
         if (snapshot == Revision.Snapshot.NONE
                 ? !whole.isEmpty()
-                : whole.size() == copier.tableIds().size()) {
+                : whole.containsAll(leavesTheRest ? unsettled : copier.tableIds())) {
             new Merging(whole, whole.stream().filter(unsettled::contains).toList(), next).run();
+        } else if (leavesTheRest && !ready.containsAll(unsettled) && ClusterVersion.spoken() >= 6) {
+            unsettled.removeAll(ready);
+            giveUpOn(unsettled, next);
         } else if (isOverdue(0)) {
             giveUpOn(unsettled, next);
         } else {
