@@ -140,6 +140,9 @@ def open_bugs() -> list[Path]:
     still_open = [HERE / line for line in listed if line and not line.startswith("#")]
     if missing := [name(script) for script in still_open if not script.is_file()]:
         sys.exit(f"bugs/open.txt names scripts that don't exist: {missing}")
+    readme = (ROOT / "README.md").read_text()
+    if untold := [name(script) for script in still_open if f"(bugs/{name(script)})" not in readme]:
+        sys.exit(f"The README's known issues lack these open bugs: {untold}")
     return still_open
 
 

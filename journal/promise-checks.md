@@ -36,7 +36,9 @@ Its cores were saturated, so it judged no time limit. Neither run had a restore,
 | not checked | P11, P47 | The second record has 566 flags. Those that were sampled lie within the two late writes, and the rest were not looked at. |
 | not checked | P5 | One position had no row in `freshet.changes`. It was probably that of a new table whose DDL failed. |
 
-Those bugs have pages in [bugs/](bugs). No record has been made since their fixes.
+Those bugs have pages in [bugs/](bugs). No such record has been made since their fixes.
+
+The checker's `spills/*` and `disks/*` passed at `d5f108cb`, with ten faults and no times judged. So did 35 older scripts of lost data, at `2b8b3134`.
 
 ## Durability and exactly once
 

@@ -370,7 +370,7 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
                     .containsExactlyInAnyOrder("1|10|20|happy|15", "3|5|6|happy|15");
             assertThat(Following.rows(session, "SELECT pg_get_viewdef('plainly_glad')")
                             .getFirst())
-                    .contains("FROM plainly.u AS t (id, a, b)");
+                    .contains("SELECT t.id, t.a, t.b, t.mood FROM plainly.u AS t (id, a, b)");
             run("DROP MATERIALIZED VIEW plainly_sum");
             assertThatThrownBy(() -> Following.rows(session, "DROP SOURCE plainly"))
                     .hasMessageContaining("view plainly_glad depends on it");
