@@ -21,6 +21,8 @@ and goes on from it as after a restart.
 The origin waits until the stores have the checkpoint's step, since a copy has no fill to give them.
 
 **What it gives up.** A holder and its standby were computed apart from the start, so a takeover compared two independent results. Now a fault in the holder's memory before the copy is in both.
+No wrong row has been traced to that, and the comparison was never a guard: a holder's rows were published long before any takeover compared them. It could only find a fault afterwards, and only one that a second fill would not repeat.
+Filling twice again would so prevent no wrong answer, and was not tried. Only comparing every step before it is published would, at the pace of the slower run.
 
 ## What it gained
 

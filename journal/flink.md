@@ -44,4 +44,4 @@ Three pairs were run. In the first, Freshet was tried at 100,000 commits a secon
 of the load driver under a backlog, since mended) and was cut off. The
 retry began in the same folder while the first driver was still writing its history there, and its check reported 1,096
 wrong answers. A mixed history would cause that, and the two later runs had none, but the files were not kept, so the
-cause is inferred.
+cause is inferred. Each run has since had a new folder for its history, so two can no longer be mixed.

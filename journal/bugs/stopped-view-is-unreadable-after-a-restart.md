@@ -33,4 +33,4 @@ Each read is entered in a map while it waits. `controller/watch` has a new field
 The developer found by reading that a read in a transaction, or with `min_frontier`, still waited for as long as the view was stopped. It now fails in the same way. `aReadThatNeedsALaterFrontierOfOneThatIsShownFails` was seen failing without that,
 and replaced a test that expected the wait. That broke a promise, and [was undone](min-frontier-does-not-wait-for-a-view-that-will-go-on.md).
 
-**Left**, by reading. A read still waits after an upgrade if only the view's new plan passes a limit, and its old one doesn't.
+A read also waited after an upgrade if only the view's new plan passed a limit. [A later fix](stopped-dependent-keeps-a-healthy-view-unreadable.md) lets such a plan take over, so the read gets `54000`. `RenewalSimulationTest.aDependentThatIsStoppedOrStalledDoesNotHoldBackItsInput` has that.
