@@ -9,4 +9,6 @@ The moment was then logged after the switch, so the new definition counted at it
 
 **Fix.** It is taken again after any switch that ended meanwhile. Landing the rows of the later catalog was rejected, since migrations with no view would then make readers start over too.
 
-**Test.** `MigrationRecordsSimulationTest.aMomentThatIsSlowerThanASwitchDoesNotHaveItWithoutItsRows`. **Cost.** One more moment for such a read.
+**Test.** `MigrationRecordsSimulationTest.aMomentThatIsSlowerThanASwitchDoesNotHaveItWithoutItsRows` runs that load, but passed without the fix too. So far only the script shows the bug.
+
+**Cost.** One more moment for such a read.
