@@ -2,7 +2,7 @@
 
 Script: `wrong/name-shows-its-old-view-until-the-shard-has-heard`. Found by `NameHistorySimulationTest`, at seed 4, and shown on real processes by a model testing the fixes. **Open.**
 
-**How it shows.** Just after a swap, one gateway shows the new view, and then one that is cut off from the controller shows the old one, at the same frontier and `now()`.
+**How it shows.** Just after a swap, one gateway shows the new view, and then one that is cut off from the controller shows the old one, at the same frontier or an earlier one. The frontier went back in 2 of 24 seeds, though it was first thought unable to.
 
 **Likely cause.** Such a gateway learns of a swap from [the old view's shard](gateway-shows-a-lagging-view-after-its-name-has-passed.md). The controller tells gateways at once, and shards 10 ms and a commit later. If the shard is cut off too, and the view is behind, that lasts as long as the cut, and the name's frontier goes back.
 
