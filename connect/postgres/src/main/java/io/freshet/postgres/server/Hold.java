@@ -123,13 +123,14 @@ public record Hold(PostgresSourceDef source, long owner) {
 
     /**
      * Gives the gate's owner what a superuser has added since, and the schema that an earlier release gave to the source's role. It
-     * gets a trigger's function only if it could have made that trigger itself.
+     * gets a trigger's function only if it could have made that trigger itself, and never a third role's, whose code would gain its rights.
      */
     private static final String HANDOVERS = """
             SELECT format('ALTER %%s OWNER TO %%s', what, relowner::regrole) FROM pg_class, LATERAL (
               SELECT 'SCHEMA ' || nspname, nspowner FROM pg_namespace WHERE nspname IN ('%1$s', '%2$s')
               UNION ALL SELECT 'FUNCTION ' || p.oid::regprocedure, proowner FROM pg_proc p
               WHERE pronamespace = '%1$s'::regnamespace
+                AND proowner IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolname = current_user)
                 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = p.oid AND NOT has_table_privilege(relowner, tgrelid, 'TRIGGER'))
             ) objects(what, owner) WHERE oid = '%1$s.gate'::regclass AND owner <> relowner""";
 

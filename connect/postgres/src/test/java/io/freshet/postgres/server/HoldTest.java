@@ -153,6 +153,23 @@ class HoldTest {
     }
 
     @Test
+    void aSuperuserWhoInstallsAgainTakesOverNoThirdRolesFunction() throws Exception {
+        Hold hold = holdFor("third_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("CREATE ROLE third_source; CREATE ROLE third_third; CREATE PUBLICATION p");
+            Layout layout = Publication.describe(session, "p").layout();
+            hold.install(session, layout);
+            String who = hold.schema() + ".who()";
+            session.execute("CREATE FUNCTION " + who + " RETURNS text SECURITY DEFINER RETURN current_user");
+            session.execute("ALTER FUNCTION " + who + " OWNER TO third_third");
+
+            hold.install(session, layout);
+
+            assertThat(session.all("SELECT " + who, row -> row.getString(1))).containsExactly("third_third");
+        }
+    }
+
+    @Test
     void aSuperuserWhoInstallsAgainTakesOverNoFunctionOfTheOwners() throws Exception {
         Hold hold = holdFor("passed_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
