@@ -8,7 +8,7 @@ Cause: the subquery becomes a join's right side, whose filter sees every row. st
 
 import os
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, attempt, verdict
 
 CONTROL = os.environ.get("BUG_CONTROL")
 SOME = "SELECT id FROM s.jobs WHERE {} AND pg_try_advisory_lock(id)"
@@ -25,8 +25,9 @@ def locks(db):
     db.execute("INSERT INTO s.jobs SELECT generate_series(1, 20); INSERT INTO s.items SELECT id, id FROM s.jobs")
     counts = []
     for query in QUERIES:
-        assert len(db.execute(query).fetchall()) == 1
-        counts.append(db.execute("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'").fetchone()[0])
+        rows = attempt(db, query)
+        [held] = db.execute("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'").fetchone()
+        counts.append(held if len(rows) == 1 else rows)
         db.execute("SELECT pg_advisory_unlock_all()")
     return counts
 
