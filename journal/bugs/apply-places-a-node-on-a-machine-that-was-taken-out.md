@@ -1,9 +1,14 @@
 # `apply` places a node on a machine that was taken out
 
-Open. Script: `promise/apply-places-a-node-on-a-machine-that-was-taken-out.py`. **Found by** a model testing the operator's tools.
+Script: `promise/apply-places-a-node-on-a-machine-that-was-taken-out.py`. **Found by** a model testing the operator's tools.
 
 **How it showed.** Through another copy of the cluster file, `apply --workers 3` chose the machine that was gone, as the idlest, and waited for it.
 
 **Cause.** `LayoutDrift` infers other copies' edits from the membership, which has nodes but no machines.
 
 **Rejected.** Taking a machine out of the layout once its last node has gone. With fewer workers a machine can be empty and still wanted, and the editor's own copy would lose it too. The membership has to name the machines.
+
+**Fix.** From cluster version 6, `apply` logs its layout's machines together with the nodes that join. Each copy merges them machine by machine, against those that it last heard of, so an edit that waits in it stays.
+That also passes on a new machine's roles, which other copies took for "any". Logging the machines by themselves first would have let other copies lower their numbers in between.
+
+**Test.** `LayoutDriftTest.aMachineThatAnotherCopyTookOutGetsNoNode`.

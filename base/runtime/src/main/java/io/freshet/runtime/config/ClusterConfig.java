@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param moves see {@link Membership}
  * @param restores see {@link Membership}
  * @param clusterVersion see {@link Membership}
+ * @param appliedMachines see {@link Membership}
  */
 public record ClusterConfig(
         int version,
@@ -55,7 +56,8 @@ public record ClusterConfig(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restores,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterVersion) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Blueprint.Pool> appliedMachines) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -77,12 +79,25 @@ public record ClusterConfig(
         settings = settings == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(settings));
         nodes = List.copyOf(nodes);
         clusterVersion = Objects.equals(clusterVersion, Versions.FIRST) ? null : clusterVersion;
+        appliedMachines = clusterVersion == null ? null : appliedMachines;
     }
 
     /** A new cluster's file. */
     public ClusterConfig(
             int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
-        this(version, secret, allowFaults, settings, null, 0, nodes, null, null, null, Versions.OF_THIS_BUILD.newest());
+        this(
+                version,
+                secret,
+                allowFaults,
+                settings,
+                null,
+                0,
+                nodes,
+                null,
+                null,
+                null,
+                Versions.OF_THIS_BUILD.newest(),
+                null);
     }
 
     /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
@@ -132,7 +147,18 @@ public record ClusterConfig(
      */
     public ClusterConfig withAllowFaults(boolean allowed) {
         return new ClusterConfig(
-                version, secret, allowed, settings, layout, epoch, nodes, shards, moves, restores, clusterVersion);
+                version,
+                secret,
+                allowed,
+                settings,
+                layout,
+                epoch,
+                nodes,
+                shards,
+                moves,
+                restores,
+                clusterVersion,
+                appliedMachines);
     }
 
     /** This cluster with other nodes. */
@@ -148,7 +174,8 @@ public record ClusterConfig(
                 shards,
                 moves,
                 restores,
-                clusterVersion);
+                clusterVersion,
+                appliedMachines);
     }
 
     /** This cluster with the nodes of another epoch. */
@@ -164,12 +191,13 @@ public record ClusterConfig(
                 membership.shards(),
                 membership.moves(),
                 membership.restores(),
-                membership.clusterVersion());
+                membership.clusterVersion(),
+                membership.appliedMachines());
     }
 
     /** The nodes and their epoch. */
     public Membership membership() {
-        return new Membership(epoch, nodes, shardMap(), moves, restores, clusterVersion);
+        return new Membership(epoch, nodes, shardMap(), moves, restores, clusterVersion, appliedMachines);
     }
 
     /** The cluster version, as of this epoch. A process may know of a higher one: see {@link SpokenVersion}. */
@@ -179,13 +207,24 @@ public record ClusterConfig(
 
     /** This cluster at another cluster version, for a file that no running node will read. */
     public ClusterConfig atVersion(int spoken) {
-        return with(new Membership(epoch, nodes, shardMap(), moves, restores, spoken));
+        return with(new Membership(epoch, nodes, shardMap(), moves, restores, spoken, appliedMachines));
     }
 
     /** This cluster with another wish for its machines and nodes. */
     public ClusterConfig withLayout(Blueprint wanted) {
         return new ClusterConfig(
-                version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves, restores, clusterVersion);
+                version,
+                secret,
+                allowFaults,
+                settings,
+                wanted,
+                epoch,
+                nodes,
+                shards,
+                moves,
+                restores,
+                clusterVersion,
+                appliedMachines);
     }
 
     /** Whether {@code freshet up} runs every node on this machine, and no agent does. */
@@ -198,7 +237,18 @@ public record ClusterConfig(
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
         return new ClusterConfig(
-                version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves, restores, clusterVersion);
+                version,
+                secret,
+                allowFaults,
+                changed,
+                layout,
+                epoch,
+                nodes,
+                shards,
+                moves,
+                restores,
+                clusterVersion,
+                appliedMachines);
     }
 
     /** This cluster as founded now. That is a third opinion, if its machines' clocks disagree when it first starts. */
@@ -207,7 +257,7 @@ public record ClusterConfig(
                 .withFirstShardMap();
     }
 
-    /** This cluster, which has yet to start, with the map that suits its nodes. */
+    /** This cluster, which has yet to start, with the map that suits its nodes, and its layout taken as applied. */
     public ClusterConfig withFirstShardMap() {
         return new ClusterConfig(
                 version,
@@ -220,7 +270,8 @@ public record ClusterConfig(
                 ShardMap.gathering(nodes),
                 moves,
                 restores,
-                clusterVersion);
+                clusterVersion,
+                layout == null ? null : layout.machines());
     }
 
     /** A setting's value, or its default. */

@@ -1,6 +1,7 @@
 package io.freshet.runtime.config;
 
 import io.freshet.core.Versions;
+import io.freshet.core.codec.Since;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param moves how often one of the controller's own voters has been given an address without it; null for never
  * @param restores how often the view stores have been ordered to begin again, empty; null for never
  * @param clusterVersion see {@link Versions}; null for the first
+ * @param appliedMachines those of the layout that was last applied, for the other copies of the cluster file; null if unknown
  */
 public record Membership(
         long epoch,
@@ -25,9 +27,11 @@ public record Membership(
         ShardMap shards,
         @Nullable Long moves,
         @Nullable Long restores,
-        @Nullable Integer clusterVersion) {
+        @Nullable Integer clusterVersion,
+        @Since(6) @Nullable List<Blueprint.Pool> appliedMachines) {
     /** Earlier than every change. */
-    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null, null, null);
+    public static final Membership NONE =
+            new Membership(0, List.of(), ShardMap.founding(List.of()), null, null, null, null);
 
     /**
      * A change that is safe to make twice.
@@ -37,29 +41,39 @@ public record Membership(
      * @param remove members that leave at once
      * @param restores what the membership's count of them is raised to, if it is lower
      * @param clusterVersion likewise
+     * @param machines those of the layout that is being applied, if one is
      */
     public record Change(
-            List<NodeSpec> join, List<String> drain, List<String> remove, long restores, int clusterVersion) {
+            List<NodeSpec> join,
+            List<String> drain,
+            List<String> remove,
+            long restores,
+            int clusterVersion,
+            @Since(6) @Nullable List<Blueprint.Pool> machines) {
         public static Change joining(List<NodeSpec> nodes) {
-            return new Change(nodes, List.of(), List.of(), 0, 0);
+            return new Change(nodes, List.of(), List.of(), 0, 0, null);
+        }
+
+        public static Change applying(List<Blueprint.Pool> machines, List<NodeSpec> joining) {
+            return new Change(joining, List.of(), List.of(), 0, 0, machines);
         }
 
         public static Change draining(List<String> names) {
-            return new Change(List.of(), names, List.of(), 0, 0);
+            return new Change(List.of(), names, List.of(), 0, 0, null);
         }
 
         public static Change removing(List<String> names) {
-            return new Change(List.of(), List.of(), names, 0, 0);
+            return new Change(List.of(), List.of(), names, 0, 0, null);
         }
 
         /** Orders one more restore of the view stores than this membership has had. */
         public static Change restoringStoresAfter(Membership known) {
-            return new Change(List.of(), List.of(), List.of(), known.restoreCount() + 1, 0);
+            return new Change(List.of(), List.of(), List.of(), known.restoreCount() + 1, 0, null);
         }
 
         /** There is no way back: a node whose build doesn't speak the version stops when it hears of it. */
         public static Change raisingTo(int clusterVersion) {
-            return new Change(List.of(), List.of(), List.of(), 0, clusterVersion);
+            return new Change(List.of(), List.of(), List.of(), 0, clusterVersion, null);
         }
     }
 
@@ -87,7 +101,8 @@ public record Membership(
         List<NodeSpec> after = List.copyOf(next.values());
         boolean restoring = change.restores() > restoreCount();
         boolean raising = change.clusterVersion() > spokenVersion();
-        if (after.equals(nodes) && !restoring && !raising) {
+        List<Blueprint.Pool> machines = change.machines() == null ? appliedMachines : change.machines();
+        if (after.equals(nodes) && !restoring && !raising && Objects.equals(machines, appliedMachines)) {
             return this;
         }
         requireOwnAddresses(after);
@@ -101,12 +116,13 @@ public record Membership(
                 shards,
                 moves,
                 restoring ? Long.valueOf(change.restores()) : restores,
-                raising ? Integer.valueOf(change.clusterVersion()) : clusterVersion);
+                raising ? Integer.valueOf(change.clusterVersion()) : clusterVersion,
+                machines);
     }
 
     /** The next membership, with the same nodes. */
     public Membership with(ShardMap next) {
-        return new Membership(epoch + 1, nodes, next, moves, restores, clusterVersion);
+        return new Membership(epoch + 1, nodes, next, moves, restores, clusterVersion, appliedMachines);
     }
 
     /**
@@ -123,7 +139,8 @@ public record Membership(
                 shards,
                 Math.max(moveCount(), knownMoves) + 1,
                 restores,
-                clusterVersion);
+                clusterVersion,
+                appliedMachines);
     }
 
     /** Rises with every epoch and every move. */
@@ -148,7 +165,14 @@ public record Membership(
         List<NodeSpec> merged = later.nodes.stream()
                 .map(node -> voters.getOrDefault(node.name(), node))
                 .toList();
-        return new Membership(later.epoch, merged, later.shards, moved.moves, later.restores, later.clusterVersion);
+        return new Membership(
+                later.epoch,
+                merged,
+                later.shards,
+                moved.moves,
+                later.restores,
+                later.clusterVersion,
+                later.appliedMachines);
     }
 
     /** The cluster version. */

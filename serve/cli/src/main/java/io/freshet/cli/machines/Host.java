@@ -39,6 +39,11 @@ public record Host(String name, String zone, List<Role> roles) {
         return List.copyOf(hosts.values());
     }
 
+    /** A pool of only this machine. */
+    Blueprint.Pool alone() {
+        return new Blueprint.Pool(name, zone.isEmpty() ? List.of() : List.of(zone), roles);
+    }
+
     public boolean takes(Role role) {
         return roles.isEmpty() || roles.contains(role);
     }

@@ -4,10 +4,11 @@ import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,8 +26,8 @@ public final class LayoutDrift {
         if (written == null) {
             return next;
         }
-        List<Blueprint.Pool> machines = withNewMachines(written.machines(), file, next);
-        NodeCounts before = staying(file, machines);
+        List<Blueprint.Pool> machines = withNewMachines(withAppliedEdits(written.machines(), file, next), file, next);
+        NodeCounts before = staying(file, written.machines());
         NodeCounts after = staying(next, machines);
         return next.withLayout(new Blueprint(
                 machines,
@@ -42,6 +43,46 @@ public final class LayoutDrift {
         return written == before && after > 0 ? after : written;
     }
 
+    /** Each machine becomes what the last applied layout says of it, unless this copy has an edit of it that has yet to be applied. */
+    private static List<Blueprint.Pool> withAppliedEdits(
+            List<Blueprint.Pool> written, ClusterConfig file, ClusterConfig next) {
+        List<Blueprint.Pool> applied = next.appliedMachines();
+        if (applied == null || applied.equals(file.appliedMachines())) {
+            return written;
+        }
+        Map<String, Host> ours = byName(written);
+        Map<String, Host> theirs = byName(applied);
+        Map<String, Host> base = lastApplied(file, ours);
+        Map<String, Host> merged = new LinkedHashMap<>(theirs);
+        base.keySet().stream().filter(name -> !ours.containsKey(name)).forEach(merged::remove);
+        ours.values().stream()
+                .filter(host -> !host.equals(base.get(host.name())))
+                .forEach(host -> merged.put(host.name(), host));
+        return Stream.of(written, applied)
+                .filter(pools -> byName(pools).equals(merged))
+                .findFirst()
+                .orElseGet(() -> merged.values().stream().map(Host::alone).toList());
+    }
+
+    /** A machine with nodes is no edit, though no applied layout may name it: a replacement may have chosen it, or an earlier release. */
+    private static Map<String, Host> lastApplied(ClusterConfig file, Map<String, Host> written) {
+        Map<String, Host> hosts = byName(Objects.requireNonNullElse(file.appliedMachines(), List.of()));
+        for (NodeSpec node : file.nodes()) {
+            hosts.putIfAbsent(node.host(), written.getOrDefault(node.host(), hostOf(node)));
+        }
+        return hosts;
+    }
+
+    private static Host hostOf(NodeSpec node) {
+        return new Host(node.host(), node.zone(), List.of());
+    }
+
+    private static Map<String, Host> byName(List<Blueprint.Pool> pools) {
+        Map<String, Host> hosts = new LinkedHashMap<>();
+        Host.of(pools).forEach(host -> hosts.put(host.name(), host));
+        return hosts;
+    }
+
     /** A machine that the file has nodes on but doesn't list has been taken out by an edit, and stays out. */
     private static List<Blueprint.Pool> withNewMachines(
             List<Blueprint.Pool> listed, ClusterConfig file, ClusterConfig next) {
@@ -51,14 +92,13 @@ public final class LayoutDrift {
                 .collect(Collectors.toSet());
         Stream<Blueprint.Pool> added = next.nodes().stream()
                 .filter(node -> known.add(node.host()))
-                .map(node -> new Blueprint.Pool(
-                        node.host(), node.zone().isEmpty() ? List.of() : List.of(node.zone()), List.of()));
+                .map(node -> hostOf(node).alone());
         return Stream.concat(listed.stream(), added).toList();
     }
 
     /** The sizes of the cluster without the nodes that an edit of the machines has condemned. */
     private static NodeCounts staying(ClusterConfig config, List<Blueprint.Pool> machines) {
-        Map<String, Host> hosts = Host.of(machines).stream().collect(Collectors.toMap(Host::name, Function.identity()));
+        Map<String, Host> hosts = byName(machines);
         return NodeCounts.of(config.nodes().stream()
                 .filter(node -> {
                     Host host = hosts.get(node.host());

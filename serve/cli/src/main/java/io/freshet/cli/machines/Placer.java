@@ -101,7 +101,7 @@ public final class Placer {
                             + ", which the layout lacks: move it with freshet replace first");
         }
         placer.resize(replicas);
-        return new Membership.Change(placer.joining, placer.draining, List.of(), 0, 0);
+        return new Membership.Change(placer.joining, placer.draining, List.of(), 0, 0, null);
     }
 
     /** The layout that drains none of the cluster's nodes. Its machines are the file's, or else those of its nodes. */

@@ -82,8 +82,11 @@ public final class Steering implements AutoCloseable {
         if (!change.join().isEmpty()) {
             progress.accept("Joining: "
                     + describe(change.join().stream().map(NodeSpec::name).toList()));
-            commit(Membership.Change.joining(change.join()));
         }
+        commit(
+                now.layout() != null && now.spokenVersion() >= 6
+                        ? Membership.Change.applying(layout.machines(), change.join())
+                        : Membership.Change.joining(change.join()));
         List<String> joined = admin.config().nodes().stream()
                 .filter(node ->
                         node.joined() > 0 && !node.draining() && !change.drain().contains(node.name()))

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The layout that {@code init} writes, and what {@code apply} makes of it once the cluster has changed. */
 class LayoutDriftTest {
@@ -55,6 +57,31 @@ class LayoutDriftTest {
         assertThat(LayoutDrift.follow(edited, edited.membership().apply(Membership.Change.joining(standIns)))
                         .layout())
                 .isEqualTo(edited.layout());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMachineThatAnotherCopyTookOutGetsNoNode(boolean knowsWhatWasApplied) {
+        ClusterConfig wide = ClusterConfig.of(first.membership()
+                        .apply(Placer.change(layout("m[1-4]", 2, 6), first))
+                        .nodes())
+                .withLayout(layout("m[1-4]", 2, 6));
+        ClusterConfig file = knowsWhatWasApplied ? wide.withFirstShardMap() : wide;
+        Blueprint wanted = layout("m[1-3]", 2, 8);
+        Membership.Change change = Placer.change(wanted, file);
+        Membership joined = file.membership().apply(Membership.Change.applying(wanted.machines(), change.join()));
+        Membership drained = joined.apply(Membership.Change.removing(change.drain()));
+
+        assertThat(LayoutDrift.follow(file, drained).layout()).isEqualTo(wanted);
+        assertThat(LayoutDrift.follow(LayoutDrift.follow(file, joined), drained).layout())
+                .isEqualTo(wanted);
+        assertThat(LayoutDrift.follow(file.withLayout(wanted), drained).layout())
+                .isEqualTo(wanted);
+        assertThat(Host.of(LayoutDrift.follow(file.withLayout(layout("m[1-5]", 2, 6)), drained)
+                        .layout()
+                        .machines()))
+                .map(Host::name)
+                .containsExactly("m1", "m2", "m3", "m5");
     }
 
     @Test

@@ -146,7 +146,13 @@ final class Scenario {
                 SimClusters.of(SOURCES, 4, usual.names(Role.WORKER).size(), 4).nodes());
         List<Integer> shards = wide.shardMap().shards();
         return wide.with(new Membership(
-                0, wide.nodes(), new ShardMap(0, ShardMap.Phase.SETTLED, shards, shards, 0, 2), null, null, null));
+                0,
+                wide.nodes(),
+                new ShardMap(0, ShardMap.Phase.SETTLED, shards, shards, 0, 2),
+                null,
+                null,
+                null,
+                null));
     }
 
     Node startNode(Env env) {
