@@ -30,7 +30,7 @@ That is not enough. A voter with an empty folder has no such file, and gets the 
 | Rewrite the log at the conversion | 64 MB to rewrite safely through a crash. |
 | **Wrap an old entry with its reading whenever it is read from disk** | Chosen. `StateMachine.reread` does it, so the entry is applied, sent and stored by others in that form. A bare one is 0.4.0's. |
 
-The wrapper is a new record, and 0.4.0 must not open a converted folder and misread it. So a conversion stamps version 6 at once, and the controller's leader then logs that raise.
+The wrapper is a new record, and 0.4.0 must not open a converted folder and misread it. So a conversion raises the version to 6, [once the voter has met its peers](bugs/folder-from-two-releases-ago-is-put-back.md), and the controller's leader then logs that raise.
 It also gives those clusters this release's fixes with no further command.
 
 ## The test

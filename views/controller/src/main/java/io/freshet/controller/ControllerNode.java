@@ -19,12 +19,12 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
-import io.freshet.runtime.disk.FormerFormat;
+import io.freshet.runtime.disk.Conversion;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One voter of the controller. It keeps the replicated state, and runs a {@link Leadership} while it leads. */
@@ -98,7 +98,8 @@ public final class ControllerNode implements Node {
     }
 
     private final class Machine implements StateMachine<Effect> {
-        private final OptionalInt formerFormat = FormerFormat.of(env.disk());
+        /** Unknown until the log is first read, since a conversion is decided only just before. */
+        private @Nullable UnaryOperator<byte[]> reading;
 
         @Override
         public Effect apply(byte[] command) {
@@ -113,7 +114,12 @@ public final class ControllerNode implements Node {
 
         @Override
         public byte[] reread(byte[] command) {
-            return formerFormat.isEmpty() ? command : EarlierCommands.asReadIn(formerFormat.getAsInt(), command);
+            if (reading == null) {
+                reading = Conversion.confirmed(env.disk())
+                        .<UnaryOperator<byte[]>>map(format -> logged -> EarlierCommands.asReadIn(format, logged))
+                        .orElse(UnaryOperator.identity());
+            }
+            return reading.apply(command);
         }
 
         @Override

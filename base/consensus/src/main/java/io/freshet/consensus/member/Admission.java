@@ -100,6 +100,7 @@ final class Admission {
         learnSeats();
         if (!identified && !folder.isBeingEmptied() && kinship.isSettled(folder.origin())) {
             identified = true;
+            folder.confirmConversion();
             onIdentified.run();
         }
     }

@@ -6,6 +6,7 @@ import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.RaftLog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.disk.Conversion;
 import io.freshet.runtime.disk.DiskException;
 import java.util.List;
 import org.slf4j.Logger;
@@ -32,7 +33,10 @@ final class OwnFolder {
         this.ledger = ledger;
         this.checkpoints = checkpoints;
         this.seats = new Seats(env);
-        this.origin = Origin.load(env);
+        Origin found = Origin.load(env);
+        this.origin = Conversion.undecided(env.disk())
+                .map(format -> found.readAs(format, env.disk()))
+                .orElse(found);
         this.incomplete = env.disk().exists(INCOMPLETE);
     }
 
@@ -66,6 +70,11 @@ final class OwnFolder {
         return emptying;
     }
 
+    /** Call it once the contents are known to be of the group's history, and before they are read. */
+    void confirmConversion() {
+        Conversion.confirm(env.disk(), env.current().version());
+    }
+
     void noteLoss() {
         env.disk().open(INCOMPLETE).close();
         incomplete = true;
@@ -92,7 +101,11 @@ final class OwnFolder {
             case Verdict.Join(List<Long> history) -> join(history, onJoined);
             case Verdict.Outvoted(List<Long> history) -> {
                 // Any other folder may have the only copy of some other cluster's data.
-                boolean isOwnPast = origin.isBlank() || env.self().role() == Role.STORE;
+                boolean isOwnPast = origin.isBlank()
+                        || env.self().role() == Role.STORE
+                        || Conversion.undecided(env.disk())
+                                .filter(format -> origin.isReadingOf(history, format))
+                                .isPresent();
                 if (isInUse || !isOwnPast) {
                     throw strangeness();
                 }
@@ -125,6 +138,10 @@ final class OwnFolder {
     private void join(List<Long> history, Runnable onJoined) {
         if (isEmpty()) {
             noteLoss();
+            Conversion.abandon(env.disk());
+        } else {
+            // Or a restart would take the history that it joins for one of the earlier release.
+            confirmConversion();
         }
         origin = origin.join(history, env.disk());
         onJoined.run();

@@ -44,9 +44,33 @@ public record Origin(long ticket, List<Long> history) {
         return history.isEmpty();
     }
 
+    /**
+     * Durably makes the folder one of the history that comes of reading its log as the release of that format did. Members that
+     * were converted alike still share theirs, and any that read the same log otherwise become strangers.
+     */
+    public Origin readAs(int format, Disk disk) {
+        return isBlank() || history.getLast() == format
+                ? this
+                : become(new Origin(~ticket, reading(history, format)), disk);
+    }
+
+    /** Whether {@link #readAs} made the folder's history out of that one. */
+    public boolean isReadingOf(List<Long> other, int format) {
+        return history.equals(reading(other, format));
+    }
+
+    /** The two share no ticket, since a member joins any history that has its own. */
+    private static List<Long> reading(List<Long> history, long format) {
+        return Stream.concat(history.stream().map(ticket -> ~ticket), Stream.of(format))
+                .toList();
+    }
+
     /** Durably makes the folder one of this history. */
     public Origin join(List<Long> joined, Disk disk) {
-        Origin next = new Origin(ticket, joined);
+        return become(new Origin(ticket, joined), disk);
+    }
+
+    private Origin become(Origin next, Disk disk) {
         disk.rename(path(), next.path());
         return next;
     }

@@ -73,7 +73,7 @@ public final class NodeProcess implements AutoCloseable {
         NettyEnv main = new NettyEnv(host, "main");
         AdminService admin = new AdminService(door, main, host, host.metrics);
         try {
-            FolderFormat.check(folder);
+            FolderFormat.check(folder, config.node(name).role());
             FolderFormat.follow(disk, host.current.version());
             disk.clearScratch();
             listen(host, door);

@@ -9,8 +9,8 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.SpokenVersion;
-import io.freshet.runtime.disk.FormerFormat;
 import io.freshet.runtime.disk.Inheritance;
 import io.freshet.servers.ReservedPorts;
 import io.freshet.testkit.BuildFolders;
@@ -34,38 +34,27 @@ class NodeFolderTest {
     void eachPartOfAnEarlierReleasesFolderIsPendingUntilItIsSettled(int format) throws IOException {
         Files.createFile(scratch.resolve("format-" + format));
         FolderDisk disk = new FolderDisk(scratch);
-        FolderFormat.check(scratch);
+        FolderFormat.check(scratch, Role.SOURCE);
         Inheritance.settle(disk, "first");
-        FolderFormat.check(scratch);
+        FolderFormat.check(scratch, Role.SOURCE);
 
         assertThat(disk.list(""))
-                .contains("format-" + Versions.OF_THIS_BUILD.newest())
+                .contains("format-" + Versions.OF_THIS_BUILD.oldest())
                 .doesNotContain("format-" + format);
-        assertThat(FormerFormat.of(disk)).hasValue(format);
         assertThat(Inheritance.isPending(disk, "first")).isFalse();
         assertThat(Inheritance.isPending(disk, "second")).isTrue();
     }
 
-    @Test
-    void aFolderOfFormat4IsRaisedWithNothingToRebuild() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"SOURCE, format-5", "CONTROLLER, format-5-from-4"})
+    void aFolderOfFormat4IsConvertedWithNothingToRebuildAndRaisesNoVersion(Role role, String stamp) throws IOException {
         Files.createFile(scratch.resolve("format-4"));
         FolderDisk disk = new FolderDisk(scratch);
-        FolderFormat.check(scratch);
+        FolderFormat.check(scratch, role);
+        FolderFormat.check(scratch, role);
 
-        assertThat(disk.list(""))
-                .containsExactlyInAnyOrder("format-" + Versions.OF_THIS_BUILD.newest(), "converted-from-4");
+        assertThat(disk.list("")).containsExactly(stamp);
         assertThat(Inheritance.isPending(disk, "first")).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4, 4", "5, 0"})
-    void aConversionThatWasCutShortSaysNothingOfTheReleasesThatRanSince(int since, int former) throws IOException {
-        FolderDisk disk = new FolderDisk(scratch);
-        FormerFormat.note(disk, 3);
-        Files.createFile(scratch.resolve("format-" + since));
-        FolderFormat.check(scratch);
-
-        assertThat(FormerFormat.of(disk).orElse(0)).isEqualTo(former);
     }
 
     @Test
@@ -74,20 +63,21 @@ class NodeFolderTest {
         ClusterConfig file = ClusterConfig.of(List.of(NodeSpec.worker(1, "127.0.0.1", 1)));
         SpokenVersion later = new CurrentConfig(file, new Versions(now, now + 1), _ -> {}).version();
         FolderDisk disk = new FolderDisk(scratch);
-        FolderFormat.check(scratch);
+        FolderFormat.check(scratch, Role.SOURCE);
         FolderFormat.follow(disk, later);
-        FolderFormat.check(scratch);
+        FolderFormat.check(scratch, Role.SOURCE);
 
         later.hear(now + 1);
 
-        assertThatThrownBy(() -> FolderFormat.check(scratch)).hasMessageContaining("holds data of format " + (now + 1));
+        assertThatThrownBy(() -> FolderFormat.check(scratch, Role.SOURCE))
+                .hasMessageContaining("holds data of format " + (now + 1));
         assertThat(disk.list("")).containsExactly("format-" + (now + 1));
     }
 
     @Test
     void aNewFolderInheritsNothing() throws IOException {
-        FolderFormat.check(scratch);
-        FolderFormat.check(scratch);
+        FolderFormat.check(scratch, Role.SOURCE);
+        FolderFormat.check(scratch, Role.SOURCE);
         assertThat(Inheritance.isPending(new FolderDisk(scratch), "first")).isFalse();
     }
 
