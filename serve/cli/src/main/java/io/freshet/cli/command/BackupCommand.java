@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "backup", description = "Save a running cluster's tables at one real moment, and its view stores.")
+@Command(name = "backup", description = "Save a running cluster's definitions and built-in tables at one real moment.")
 final class BackupCommand extends ClusterCommand {
     @Option(names = "--to", required = true, paramLabel = "B", description = "A new folder for the backup.")
     private Path to;
