@@ -1,6 +1,6 @@
 # A folder from before 0.4.0 is put back into a cluster that has run 0.4.0
 
-Scripts: `crash/old-copy-of-one-folder-raises-the-cluster.py` and `crash/voter-on-a-folder-of-an-earlier-release-has-another-catalog.py`.
+Scripts: `crash/old-copy-of-one-folder-raises-the-cluster.py`, `promise/restoring-the-stores-from-an-old-backup-raises-the-cluster.py` and `crash/voter-on-a-folder-of-an-earlier-release-has-another-catalog.py`.
 
 **Found by** a model testing the [replay of earlier logs](../replaying-earlier-logs.md), which caused it.
 

@@ -32,9 +32,14 @@ public final class RollReader {
 
     /** The same, and calls back when every keeper has answered or failed. */
     public void refresh(Runnable done) {
+        refresh(env.config().names(Role.CONTROLLER), done);
+    }
+
+    /** The same, for only these keepers. */
+    public void refresh(List<String> asked, Runnable done) {
         heard.keySet()
                 .retainAll(env.config().nodes().stream().map(NodeSpec::name).collect(Collectors.toSet()));
-        Set<String> awaited = new LinkedHashSet<>(env.config().names(Role.CONTROLLER));
+        Set<String> awaited = new LinkedHashSet<>(asked);
         for (String name : List.copyOf(awaited)) {
             var keeper = keepers.computeIfAbsent(name, _ -> new CallClient<>(env, name, RollCall.PROTOCOL));
             keeper.call(new RollCall.GetRoll(), TIMEOUT, outcome -> {

@@ -17,7 +17,6 @@ public final class GatewayReach {
     public static final String OPTION = "You vouch that a gateway which can't be reached has stopped.";
 
     private static final Duration PATIENCE = Duration.ofSeconds(15);
-    private static final Duration ROLL_PATIENCE = Duration.ofSeconds(1);
 
     private GatewayReach() {}
 
@@ -31,7 +30,7 @@ public final class GatewayReach {
         boolean areInTouch = unheard.isEmpty()
                 || Poll.until(
                         () -> {
-                            Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
+                            Map<String, Heard> roll = admin.rollInTouch();
                             unheard.removeIf(gateway -> roll.containsKey(gateway)
                                     && roll.get(gateway).atNanos() - asked > 0);
                             return unheard.isEmpty();

@@ -41,7 +41,7 @@ final class RestartOrder {
     }
 
     /**
-     * Takes the next batch, which is empty if no node can be spared yet.
+     * Picks the next batch, which is empty if no node can be spared yet.
      *
      * @param areReady whether all these nodes have caught up
      * @param leads whether this voter leads its group
@@ -79,8 +79,11 @@ final class RestartOrder {
                 machines.add(node.machine());
             }
         }
-        left.removeAll(batch);
         return batch;
+    }
+
+    void take(List<NodeSpec> batch) {
+        left.removeAll(batch);
     }
 
     /** A machine's workers count as one, since each batch of them costs a rebuild of their runs. */

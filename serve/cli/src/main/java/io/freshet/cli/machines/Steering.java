@@ -19,13 +19,11 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.runtime.real.Durably;
-import io.freshet.runtime.roll.Heard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +39,6 @@ public final class Steering implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofHours(1);
 
     private static final Duration REMINDER = Duration.ofSeconds(10);
-    private static final Duration ROLL_PATIENCE = Duration.ofSeconds(1);
 
     /** Clients that come straight back can't hold a restart up for more rounds than this. */
     private static final int MOST_ROUNDS = 30;
@@ -148,13 +145,7 @@ public final class Steering implements AutoCloseable {
         RestartOrder order =
                 new RestartOrder(config, Objects.requireNonNullElse(machinesAtOnce, Math.ceilDiv(machines, 10)));
         while (!order.isDone()) {
-            List<NodeSpec> batch = new ArrayList<>();
-            await(() -> {
-                batch.addAll(order.next(admin.config(), this::isReady, this::leads, runs()));
-                return batch.isEmpty() && !order.isDone()
-                        ? Optional.of("stand-ins for " + describe(order.left()))
-                        : Optional.empty();
-            });
+            List<NodeSpec> batch = awaitBatch(order);
             List<String> names = batch.stream().map(NodeSpec::name).toList();
             List<String> gateways = batch.stream()
                     .filter(node -> node.role() == Role.GATEWAY)
@@ -163,7 +154,6 @@ public final class Steering implements AutoCloseable {
             if (!names.isEmpty()) {
                 progress.accept(
                         "Restarting " + describe(names) + "; " + order.left().size() + " to go");
-                awaitOtherReplicas(names);
                 batch.forEach(before);
                 relieve(gateways);
                 restart(names);
@@ -235,73 +225,25 @@ public final class Steering implements AutoCloseable {
         admin.close();
     }
 
-    /** Returns when the nodes that stay can do without these. The controller sees to that for workers and shards. */
+    /** Returns when the nodes that stay can do without these. */
     void awaitStandIns(List<String> leaving) {
-        awaitOtherReplicas(leaving);
-        awaitAnotherGateway(leaving);
+        StandIns standIns = new StandIns(admin);
+        await(() -> standIns.obstacleTo(leaving));
     }
 
-    /** If none is to stay, the controller refuses the drain. */
-    private void awaitAnotherGateway(List<String> leaving) {
-        List<String> staying = new ArrayList<>(gateways());
-        if (staying.removeAll(leaving) && !staying.isEmpty()) {
-            await(() -> !positions(staying).isEmpty()
-                    ? Optional.empty()
-                    : Optional.of("a gateway that stays to serve: " + describe(staying)));
-        }
-    }
-
-    /**
-     * A replica leaves after a few seconds, and its kept log with it. So those that stay must have got as far already.
-     * Being ready doesn't show that, since one that is cut off from its source stays ready.
-     */
-    private void awaitOtherReplicas(List<String> leaving) {
-        ClusterConfig config = admin.config();
-        for (NodeSpec replica : config.active(Role.REPLICA)) {
-            if (leaving.contains(replica.name())) {
-                long reached = awaitReachOf(replica, config);
-                List<String> behind = new ArrayList<>(config.groupOf(replica));
-                behind.removeIf(name -> !config.isActive(name) || leaving.contains(name));
-                await(() -> {
-                    Map<String, Long> now = positions(behind);
-                    behind.removeIf(name -> now.getOrDefault(name, -1L) >= reached);
-                    return behind.isEmpty()
-                            ? Optional.empty()
-                            : Optional.of(describe(behind) + " to catch up with " + replica.name());
-                });
-            }
-        }
-    }
-
-    /** How far a replica has got. One that doesn't say may have all that its source has. */
-    private long awaitReachOf(NodeSpec replica, ClusterConfig config) {
-        List<String> voters = config.active(Role.SOURCE).stream()
-                .filter(voter -> Objects.equals(voter.source(), replica.source()))
-                .map(NodeSpec::name)
-                .toList();
-        List<Long> known = new ArrayList<>();
+    /** The batch is picked afresh for as long as it must wait, since a stand-in can fail meanwhile. */
+    private List<NodeSpec> awaitBatch(RestartOrder order) {
+        StandIns standIns = new StandIns(admin);
+        List<NodeSpec> batch = new ArrayList<>();
         await(() -> {
-            known.addAll(positions(List.of(replica.name())).values());
-            if (known.isEmpty()) {
-                known.addAll(positions(voters).values());
-            }
-            return known.isEmpty() ? Optional.of(replica.name() + " or its source to answer") : Optional.empty();
+            batch.clear();
+            batch.addAll(order.next(admin.config(), standIns::areReady, this::leads, runs()));
+            return batch.isEmpty() && !order.isDone()
+                    ? Optional.of("stand-ins for " + describe(order.left()))
+                    : standIns.obstacleTo(batch.stream().map(NodeSpec::name).toList());
         });
-        return Collections.max(known);
-    }
-
-    /** The positions of those of these nodes that can stand in for others. One that is cut off stays ready, but its heartbeats stop. */
-    private Map<String, Long> positions(List<String> nodes) {
-        long asked = System.nanoTime();
-        Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
-        Map<String, Long> positions = new HashMap<>();
-        admin.reports(nodes).forEach((name, report) -> {
-            Heard last = roll.get(name);
-            if (report.status().ready() && (last == null ? roll.isEmpty() : !last.isOverdue(asked))) {
-                positions.put(name, report.status().position());
-            }
-        });
-        return positions;
+        order.take(batch);
+        return batch;
     }
 
     private void restart(List<String> names) throws IOException {
@@ -336,6 +278,7 @@ public final class Steering implements AutoCloseable {
             moveClients(leaving, 0, false);
             awaitReady(
                     gateways().stream().filter(name -> !leaving.contains(name)).toList(), Map.of());
+            awaitStandIns(leaving);
         }
     }
 
@@ -378,10 +321,6 @@ public final class Steering implements AutoCloseable {
     private boolean leads(String voter) {
         return admin.reports(List.of(voter)).values().stream()
                 .anyMatch(report -> report.status().leader());
-    }
-
-    private boolean isReady(List<String> names) {
-        return positions(names).size() == names.size();
     }
 
     /** The runs that a restart must spare. Nothing is known of them while the controller elects a leader. */

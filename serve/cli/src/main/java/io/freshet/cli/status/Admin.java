@@ -47,6 +47,7 @@ public final class Admin implements AutoCloseable {
     private final NettyEnv env;
     private final AdminClient client;
     private final RollReader roll;
+    private final RollReader rollInTouch;
     private final CompletableFuture<Boolean> askedForMembership = new CompletableFuture<>();
 
     /** Returns once it has the latest membership, or has given up on it. */
@@ -61,6 +62,7 @@ public final class Admin implements AutoCloseable {
         });
         client = new AdminClient(env);
         roll = new RollReader(env);
+        rollInTouch = new RollReader(env);
         // Even the only copy of the file is old if a change has outlived its command.
         if (!config.nodes().isEmpty()) {
             env.execute(() -> MembershipRelay.ask(env, () -> askedForMembership.complete(true)));
@@ -124,6 +126,20 @@ public final class Admin implements AutoCloseable {
     public Map<String, Heard> roll(Duration patience) {
         new Patience(env, patience).waitFor(roll::refresh).join();
         return CompletableFuture.supplyAsync(roll::heard, env).join();
+    }
+
+    /** The same, as those voters have it that know of a leader. One that is cut off still hears the nodes that are cut off with it. */
+    public Map<String, Heard> rollInTouch() {
+        List<String> keepers = reports(config().names(Role.CONTROLLER)).entrySet().stream()
+                .filter(voter -> voter.getValue().status().ready())
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!keepers.isEmpty()) {
+            new Patience(env, Duration.ofSeconds(1))
+                    .waitFor(done -> rollInTouch.refresh(keepers, done))
+                    .join();
+        }
+        return CompletableFuture.supplyAsync(rollInTouch::heard, env).join();
     }
 
     /** Asking each of a thousand nodes takes long, so those whose heartbeat is not overdue are taken at its word. */

@@ -37,15 +37,10 @@ class RestartOrderTest {
     }
 
     private List<String> next(Set<String> notReady, RunLoad... runs) {
-        return order
-                .next(
-                        config,
-                        names -> Collections.disjoint(names, notReady),
-                        leaders::contains,
-                        Optional.of(List.of(runs)))
-                .stream()
-                .map(NodeSpec::name)
-                .toList();
+        List<NodeSpec> batch = order.next(
+                config, names -> Collections.disjoint(names, notReady), leaders::contains, Optional.of(List.of(runs)));
+        order.take(batch);
+        return batch.stream().map(NodeSpec::name).toList();
     }
 
     /** The batches that can go while nothing changes. */
