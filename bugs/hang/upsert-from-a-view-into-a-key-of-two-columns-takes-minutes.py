@@ -3,7 +3,7 @@
 Promise: `INSERT ... SELECT ... ON CONFLICT` works (docs/reference/sql.md), for a transaction of any size (P20).
 Steps: with no fault and no other client, add a view's 100,000 rows to a table that has those keys. The control's key has one column.
 Expected: a few seconds, as in the control and with 0.4.0, which does not have this bug. Got: 57014 after 30 s.
-Cause: ProposedRows checks each 1,000 keys with one OR of ANDs. With several columns that is no lookup, so each check scans the
+Cause: The gateway checks each 1,000 keys with one OR of ANDs. With several columns that is no lookup, so each check scans the
     table and tries up to 1,000 alternatives on each row.
 """
 

@@ -6,19 +6,20 @@ Script: `wrong/upsert-joins-a-table-with-an-older-view`. Found by a model that t
 
 **Cause.** The source reads the existing row by itself, so it was no input of the query.
 
-**Fix.** If the clause uses the existing row's values, and the query reads a view or another source, the primary gives a digest of those columns, which must have held at the moment like any other read.
+**The first fix.** If the clause uses the existing row's values, and the query reads a view or another source, the primary gives a digest of those columns, which must have held at the moment like any other read.
 
 **A failed first version.** It read the whole table, since the proposed keys are known only once the query has run at its moment. A model testing the fix showed that such a block then hardly ever committed
-beside a writer of any other row (`promise/upsert-from-a-view-conflicts-with-every-other-row`). That was never released. Now the keys are read and checked a thousand at a time, after the query and before their writes.
+beside a writer of any other row (`promise/upsert-from-a-view-conflicts-with-every-other-row`). That was never released. In the second version the keys were read and checked a thousand at a time, after the query and before their writes.
 A busy row has always changed by then, so a transaction that the gateway runs for the third time still reads the whole table first, which holds it still.
 
-**Open**, all found by a model testing that version.
+**That version failed too**, in three ways that a model testing it found.
 
-- With a key of two columns, 100,000 rows take over 30 s (`hang/upsert-from-a-view-into-a-key-of-two-columns-takes-minutes`). I gave each key its own prepared lookup, and searched the log by a list for each column.
-  The script still timed out, at a load of 150, so that was not kept. It has not been profiled.
-- A clause that uses no value of the existing row is not checked (`wrong/upsert-still-joins-a-table-with-an-older-view`).
-- The check needs the view to go on, and a replica (`promise/upsert-from-a-view-stops-without-the-controller-or-replicas`).
+| script | cause |
+| --- | --- |
+| `wrong/upsert-still-joins-a-table-with-an-older-view` | A clause that used no value of the existing row was not checked, so `DO NOTHING` stored a deleted row again. What `RETURNING` reads was overlooked too, also for `UPDATE ... FROM`. |
+| `hang/upsert-from-a-view-into-a-key-of-two-columns-takes-minutes` | An `OR` of a thousand keys of two columns is no lookup. A first repair searched the log by a list for each column, and still timed out at a load of 150. |
+| `promise/upsert-from-a-view-stops-without-the-controller-or-replicas` | Only a new moment would do, though the view was current. |
 
-**Tests.** In `MixedReadsSimulationTest`: `aWriteNeverJoinsATableWithAnOlderViewOfItsSource`, `anUpsertConflictsOnlyOverItsOwnKeys` and `anUpsertGoesByEveryPartOfItsKeys`.
+[One rule](../one-moment-for-a-write.md) has replaced it, and that page has the costs.
 
-**Cost.** Such an upsert takes a moment, and up to four more requests for each thousand rows, which was not timed. In a block it conflicts with a change of its own rows. One that only sets `excluded` values pays nothing.
+**Tests.** In `MixedReadsSimulationTest`: `aWriteNeverJoinsATableWithAnOlderViewOfItsSource`, `aDeletedRowDoesNotComeBackFromAView`, `theCommitVouchesForWhatAnUpsertFound`, and those that begin with `anUpsert`. Only the script tests the time.

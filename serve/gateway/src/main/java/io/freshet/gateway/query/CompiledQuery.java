@@ -4,7 +4,6 @@ import io.freshet.dataflow.OneShot;
 import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Job;
@@ -18,7 +17,6 @@ import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.KeyLink;
 import io.freshet.plan.read.Wanted;
 import io.freshet.plan.read.WantedRows;
-import io.freshet.source.Operation;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,8 +42,9 @@ public final class CompiledQuery {
     final Bound.Select select;
     final List<Input> inputs = new ArrayList<>();
 
-    /** The upsert that combines its table's present rows with the query's, if one does. They must be of the same moment. */
-    Write.@Nullable Upsert upsert;
+    /** What the write that it feeds reads for each of its rows, if anything. */
+    @Nullable
+    Lookup lookup;
 
     final Evaluator offset;
     final Evaluator limit;
@@ -125,32 +124,13 @@ public final class CompiledQuery {
     /** Compiles the query for whose rows a write is run. */
     public static CompiledQuery feeding(Write write, Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
         CompiledQuery query = new CompiledQuery(select, catalog, stored);
-        Write bare = write instanceof Write.Returning returning ? returning.write() : write;
-        if (bare instanceof Write.Upsert upsert
-                && !presentColumns(upsert).isEmpty()
-                && upsert.insert().rows().getFirst().stream().noneMatch(Serial::isDefault)) {
-            query.upsert = upsert;
-        }
+        query.lookup = Lookup.of(write, new Origins(catalog, query.views, List.of()).has(write.table()));
         return query;
-    }
-
-    /** The columns that ON CONFLICT reads of the row that is there. */
-    private static BitSet presentColumns(Write.Upsert upsert) {
-        List<Expr> values =
-                upsert.assignments().stream().map(Write.Assignment::value).toList();
-        return plus(Exprs.columns(upsert.where()), values)
-                .get(0, upsert.table().columns().size());
-    }
-
-    /** What an upsert reads of those rows of its table that meet a condition. */
-    Input.Table consultedBy(Write.Upsert write, Expr condition) {
-        return (Input.Table)
-                input(new Leaf(new Plan.TableScan(write.table()), condition, presentColumns(write), Wanted.ALL));
     }
 
     private CompiledQuery like(Bound.Select other, BitSet parameters) {
         CompiledQuery query = new CompiledQuery(other, catalog, isStored(), parameters);
-        query.upsert = upsert;
+        query.lookup = lookup;
         return query;
     }
 
@@ -259,17 +239,7 @@ public final class CompiledQuery {
         Evaluator filter = Evaluator.compile(Conditions.asTested(leaf.filter));
         return switch (leaf.scan) {
             case Plan.ViewScan scan -> new Input.View(view(scan), leaf.filter, leaf.wanted);
-            case Plan.TableScan scan -> {
-                List<Expr> outputs = IntStream.range(0, width)
-                        .<Expr>mapToObj(i -> leaf.read.get(i)
-                                ? new Expr.Column(i, scan.types().get(i))
-                                : Exprs.nullOf(scan.types().get(i)))
-                        .toList();
-                yield new Input.Table(
-                        new Operation.Scan(scan.table(), leaf.filter, outputs, Long.MAX_VALUE),
-                        plus(leaf.read, List.of(leaf.filter)).stream().toArray(),
-                        filter);
-            }
+            case Plan.TableScan scan -> Input.Table.of(scan.table(), leaf.read, leaf.filter, filter);
             case Plan.SystemScan scan ->
                 new Input.Computed(
                         scan.schema(),

@@ -1,13 +1,17 @@
 package io.freshet.gateway.query;
 
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A leaf of a query with its filter. Each gives rows with all the leaf's columns, though unread ones may be NULL. */
 sealed interface Input {
@@ -31,6 +35,20 @@ sealed interface Input {
      * @param columns those that the query or the filter reads, ascending
      */
     record Table(Operation.Scan scan, int[] columns, Evaluator filter) implements Input {
+        /** These columns of the rows that meet a condition, which {@code filter} tests. */
+        static Table of(TableDef table, BitSet read, Expr where, Evaluator filter) {
+            List<SqlType> types = table.types();
+            List<Expr> outputs = IntStream.range(0, types.size())
+                    .<Expr>mapToObj(i -> read.get(i) ? new Expr.Column(i, types.get(i)) : Exprs.nullOf(types.get(i)))
+                    .toList();
+            BitSet columns = (BitSet) read.clone();
+            columns.or(Exprs.columns(where));
+            return new Table(
+                    new Operation.Scan(table, where, outputs, Long.MAX_VALUE),
+                    columns.stream().toArray(),
+                    filter);
+        }
+
         String source() {
             return scan.table().source();
         }

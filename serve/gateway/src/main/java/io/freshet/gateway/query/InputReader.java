@@ -1,6 +1,7 @@
 package io.freshet.gateway.query;
 
 import io.freshet.core.Check;
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -24,9 +25,10 @@ import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.plan.Write;
 import io.freshet.plan.read.Conditions;
+import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;
+import io.freshet.source.SourceProbe;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +38,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
@@ -54,14 +56,7 @@ final class InputReader {
 
     private final List<Input.View> views;
     private final List<Input.Table> tables;
-
-    /** The write that will combine its table's rows with the query's, if those come from anywhere but its primary. */
-    private final Write.@Nullable Upsert upsert;
-
-    /** That whole table, if the keys can't be waited for: the transaction insists, which holds only what it has read, or later runs reuse the inputs. */
-    private final List<Input.Table> consulted;
-
-    private @Nullable Moment answeredAt;
+    private final PrimaryAtMoment agreement;
 
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private @Nullable String primary;
@@ -91,15 +86,7 @@ final class InputReader {
         this.inputs = query.inputs;
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
-        this.upsert = Optional.ofNullable(query.upsert)
-                .filter(own -> !views.isEmpty()
-                        || tables.stream()
-                                .anyMatch(table ->
-                                        !table.source().equals(own.table().source())))
-                .orElse(null);
-        this.consulted = upsert != null && (scope.insists() || query.isTriedOut())
-                ? List.of(query.consultedBy(upsert, Exprs.TRUE))
-                : List.of();
+        this.agreement = new PrimaryAtMoment(cluster, job, scope);
         this.primary = choosePrimary();
     }
 
@@ -124,9 +111,6 @@ final class InputReader {
     }
 
     private @Nullable String choosePrimary() {
-        if (upsert != null) {
-            return upsert.table().source();
-        }
         if (tables.isEmpty()) {
             return null;
         }
@@ -195,83 +179,156 @@ final class InputReader {
     }
 
     private CompletableFuture<List<Answer>> read(long enough) {
-        CompletableFuture<Done> reached =
-                primary == null ? Futures.done() : cluster.reach(job, primary, scope.minFrontier());
-        return reached.thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
-            SortedSet<String> sources = new TreeSet<>();
-            views.forEach(input -> sources.addAll(input.view().sources()));
-            tables.stream().filter(table -> !fromPrimary.containsKey(table)).forEach(t -> sources.add(t.source()));
-            int reads = views.size() + tables.size() - fromPrimary.size();
-            Snapshot shared = scope.snapshot();
-            boolean isOneView = reads == 1 && views.size() == 1 && primary == null;
-            if (reads == 0 || (isOneView && shared == null)) {
-                return openAll(fromPrimary, null);
-            }
-            List<Input.Table> beside = Stream.concat(
-                            tables.stream().filter(fromPrimary::containsKey), consulted.stream())
-                    .toList();
-            if (primary != null) {
-                sources.add(primary);
-            }
-            PrimaryAtMoment agreement = new PrimaryAtMoment(
-                    cluster, job, scope, beside.stream().map(this::readOf).toList());
-            if (reads == 1 && shared == null && goesByItsView()) {
-                return openAll(fromPrimary, null).thenCompose(answers -> agreeWithView(answers, agreement));
-            }
-            Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
-            CompletableFuture<List<Answer>> opened = snapshot.read(
-                    job,
-                    sources,
-                    scope,
-                    agreement::mayTryAnother,
-                    at -> Futures.attempt(() -> {
-                        requireCopied(at.moment());
-                        views.forEach(input -> at.requireSwitched(input.view()));
-                        if (shared != null) {
-                            views.forEach(input -> at.requireExisted(input.view(), cluster.catalog()));
-                        }
-                        tables.forEach(table -> at.requireSameNames(table, cluster.catalog()));
-                        return agreement
-                                .check(at.moment())
-                                .thenCompose(_ -> openAll(fromPrimary, at))
-                                .thenApply(answers -> {
-                                    answeredAt = at.moment();
-                                    noteReplicaReads(at.moment());
-                                    return answers;
-                                });
-                    }));
-            return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
-        });
-    }
-
-    /** Without the controller, the frontier of one view will do for a moment, if it has the written source. */
-    private boolean goesByItsView() {
-        return primary != null
-                && views.size() == 1
-                && views.getFirst().view().sources().contains(primary)
-                && !scope.insists()
-                && !cluster.controller().isConnected();
-    }
-
-    private CompletableFuture<List<Answer>> agreeWithView(List<Answer> answers, PrimaryAtMoment agreement) {
-        Moment moment =
-                Check.notNull(answers.get(inputs.indexOf(views.getFirst())).moment(), "a view's moment");
-        answeredAt = moment;
-        return agreement.check(moment).thenApply(_ -> answers);
-    }
-
-    /** The query's rows, which fail with 40001 unless those that an upsert finds under their keys are as they were at the moment. */
-    RowSource agreeing(RowSource rows) {
-        Write.Upsert write = upsert;
-        if (write == null || !consulted.isEmpty()) {
-            return rows;
+        int elsewhere = views.size() + tablesOutside(primary).size();
+        Lookup lookup = query.lookup;
+        // The source whose present rows the statement combines with its other inputs.
+        String present = lookup != null ? lookup.table().source() : primary;
+        if (elsewhere == 0 && (primary == null || primary.equals(present))) {
+            return readAtPrimary(enough).thenCompose(fromPrimary -> openAll(fromPrimary, null));
         }
-        Moment moment = Check.notNull(answeredAt, "the moment of an upsert's query");
-        return new ProposedRows(rows, write.insert(), keys -> {
-            TableRead present = readOf(query.consultedBy(write, keys));
-            return scope.read(job, write.table().source(), List.of(present.digesting()))
-                    .thenCompose(_ -> new PrimaryAtMoment(cluster, job, scope, List.of(present)).check(moment));
+        if (elsewhere == 0) {
+            return holdWrittenTable()
+                    .thenCompose(_ -> readOtherPrimary(Check.notNull(present, "the written source"), enough));
+        }
+        boolean isOneView = elsewhere == 1 && views.size() == 1 && scope.snapshot() == null;
+        return holdWrittenTable().thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
+            if (!isOneView) {
+                return openAtMoment(fromPrimary, present);
+            }
+            return present == null ? openAll(fromPrimary, null) : openAsItStands(fromPrimary, present);
         });
+    }
+
+    /** Insisting keeps rows still only once they have been read, and a write's keys are not known before its query has run. */
+    private CompletableFuture<?> holdWrittenTable() {
+        Lookup lookup = query.lookup;
+        return lookup == null || !scope.insists()
+                ? Futures.done()
+                : scope.read(
+                        job, lookup.table().source(), List.of(lookup.ofAllKeys().watching()));
+    }
+
+    /** Another source's primary answers at some time after both heads have been asked for. */
+    private CompletableFuture<List<Answer>> readOtherPrimary(String written, long enough) {
+        return Futures.all(List.of(head(written), head(Check.notNull(primary, "the source that is read"))))
+                .thenCompose(heads -> readAtPrimary(enough)
+                        .thenCompose(fromPrimary -> agreeing(
+                                written, heads.getFirst().join(heads.getLast()), () -> openAll(fromPrimary, null))));
+    }
+
+    /** Where a source stands. A read of it outlasts a failover, which this doesn't, so it then settles for an earlier position. */
+    private CompletableFuture<Frontier> head(String source) {
+        Frontier known = cluster.controller().heads().join(Frontier.of(source, 0));
+        return cluster.summary(job, source)
+                .thenApply(summary -> Frontier.of(
+                        source, summary.map(SourceProbe.Summary::head).orElse(known.position(source))));
+    }
+
+    /** Reads the only view without waiting for a new moment, which takes the controller and the replicas, if its own will do. */
+    private CompletableFuture<List<Answer>> openAsItStands(Map<Input, List<RowBatch>> fromPrimary, String present) {
+        return readView(new Input.View(views.getFirst().view(), Exprs.FALSE, Wanted.ALL), Exprs.TRUE, null)
+                .thenCompose(none -> heldAt(none.moment().frontier(), present))
+                // A row that the view fails on may have been mended since.
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(frontier -> frontier.isEmpty()
+                        ? openAtMoment(fromPrimary, present)
+                        : openAll(fromPrimary, null)
+                                .thenCompose(answers -> keepIfAgreeing(answers, present, frontier.get()))
+                                .exceptionallyCompose(
+                                        failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                                                        && agreement.mayTryAnother()
+                                                ? openAtMoment(fromPrimary, present)
+                                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    /** A frontier with this source, no later than one at which the view's version, or any later one, held. It is empty if a moment is better. */
+    private CompletableFuture<Optional<Frontier>> heldAt(Frontier version, String present) {
+        return head(present)
+                .thenCompose(head -> origins(present)
+                        .areQuietSince(cluster, job, version)
+                        .thenApply(isCurrent -> isCurrent
+                                ? Optional.of(version.join(head))
+                                : Optional.of(version)
+                                        .filter(_ -> version.has(present)
+                                                && !scope.insists()
+                                                && !cluster.controller().isConnected())));
+    }
+
+    private CompletableFuture<List<Answer>> keepIfAgreeing(List<Answer> answers, String present, Frontier frontier) {
+        return agreeing(present, frontier, () -> CompletableFuture.completedFuture(answers))
+                .whenComplete((_, failure) -> closeIfFailed(answers, failure));
+    }
+
+    private CompletableFuture<List<Answer>> openAtMoment(
+            Map<Input, List<RowBatch>> fromPrimary, @Nullable String present) {
+        SortedSet<String> sources = new TreeSet<>();
+        views.forEach(input -> sources.addAll(input.view().sources()));
+        tables.forEach(table -> sources.add(table.source()));
+        if (present != null) {
+            sources.add(present);
+        }
+        Snapshot shared = scope.snapshot();
+        Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
+        CompletableFuture<List<Answer>> opened = snapshot.read(
+                job,
+                sources,
+                scope,
+                agreement::mayTryAnother,
+                at -> Futures.attempt(() -> {
+                    requireCopied(at.moment());
+                    views.forEach(input -> at.requireSwitched(input.view()));
+                    if (shared != null) {
+                        views.forEach(input -> at.requireExisted(input.view(), cluster.catalog()));
+                    }
+                    tables.forEach(table -> at.requireSameNames(table, cluster.catalog()));
+                    return (present == null
+                                    ? openAll(fromPrimary, at)
+                                    : agreeing(present, at.moment().frontier(), () -> openAll(fromPrimary, at)))
+                            .thenApply(answers -> {
+                                noteReplicaReads(at.moment());
+                                return answers;
+                            });
+                }));
+        return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
+    }
+
+    /**
+     * Holds all that the statement sees of a source's present to one moment with the other inputs, which held at a frontier: its query's
+     * reads now, and what its write finds once that has run.
+     */
+    private CompletableFuture<List<Answer>> agreeing(
+            String present, Frontier frontier, Supplier<CompletableFuture<List<Answer>>> open) {
+        // A transaction's own moment binds its other statements too.
+        Basis basis = scope.snapshot() != null
+                ? Basis.only(frontier.position(present))
+                : new Basis(frontier.position(present), () -> origins(present).areQuietSince(cluster, job, frontier));
+        List<TableRead> reads = tables.stream()
+                .filter(table -> table.source().equals(present) && isReadAtPrimary(table))
+                .map(this::readOf)
+                .toList();
+        return agreement.check(reads, basis).thenCompose(_ -> open.get()).thenApply(answers -> {
+            if (query.lookup != null) {
+                FoundRows.expect(job, query.lookup, agreement, basis);
+            }
+            return answers;
+        });
+    }
+
+    private Origins origins(String present) {
+        return new Origins(query.catalog(), query.views(), tablesOutside(present.equals(primary) ? present : null));
+    }
+
+    private List<TableDef> tablesOutside(@Nullable String source) {
+        return tables.stream()
+                .filter(table -> !table.source().equals(source))
+                .map(table -> table.scan().table())
+                .toList();
+    }
+
+    private static void closeIfFailed(List<Answer> answers, @Nullable Throwable failure) {
+        if (failure != null) {
+            answers.forEach(answer -> answer.rows().close());
+        }
     }
 
     private TableRead readOf(Input.Table table) {
@@ -299,11 +356,7 @@ final class InputReader {
                     return checkMixedReads(snapshot);
                 })
                 .thenApply(_ -> answers)
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        answers.forEach(answer -> answer.rows().close());
-                    }
-                });
+                .whenComplete((_, failure) -> closeIfFailed(answers, failure));
     }
 
     private CompletableFuture<Done> checkMixedReads(Snapshot snapshot) {
@@ -351,14 +404,16 @@ final class InputReader {
             }
             reads.add(new Operation.Read(scan, Constants.encode(bindings), bindings.nowMicros()));
         }
-        consulted.forEach(table -> reads.add(readOf(table).digesting()));
-        return scope.read(job, primary, reads).thenApply(results -> {
-            Map<Input, List<RowBatch>> rows = new HashMap<>();
-            for (int i = 0; i < own.size(); i++) {
-                rows.put(own.get(i), results.get(i));
-            }
-            return rows;
-        });
+        String source = primary;
+        return cluster.reach(job, source, scope.minFrontier())
+                .thenCompose(_ -> scope.read(job, source, reads))
+                .thenApply(results -> {
+                    Map<Input, List<RowBatch>> rows = new HashMap<>();
+                    for (int i = 0; i < own.size(); i++) {
+                        rows.put(own.get(i), results.get(i));
+                    }
+                    return rows;
+                });
     }
 
     private CompletableFuture<List<Answer>> openAll(

@@ -134,8 +134,8 @@ public final class MixedReads implements AutoCloseable {
                     "this transaction's moment lacks source \"" + source + "\", which did not answer");
         }
         reads.forEach(read -> at.requireSameNames(read.input(), cluster.catalog()));
-        return new PrimaryAtMoment(cluster, job, scope, reads)
-                .check(at.moment())
+        return new PrimaryAtMoment(cluster, job, scope)
+                .check(reads, Basis.only(at.moment().frontier().position(source)))
                 .thenApply(done -> {
                     forget(source);
                     return done;

@@ -1,8 +1,8 @@
 package io.freshet.gateway.query;
 
-import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.RowReader;
 import io.freshet.expr.Exprs;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -12,31 +12,30 @@ import io.freshet.gateway.rows.RowCursor;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceProbe;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
- * Shows that what a statement has read at the primary, for the sake of its transaction's own writes, also held at the moment
- * of its other inputs. The primary vouches for the answers once more after the moment, and the log from the moment to the
- * head must then have no change of the rows that were read.
+ * Shows that what a statement has read at the primary, for the sake of its transaction's own writes, is of one moment with its other
+ * inputs. The primary vouches for the answers once more. Then either those inputs must still hold, or the log from their moment to the
+ * head must have no change of the rows that were read.
  */
 final class PrimaryAtMoment {
     private static final int MAX_MOMENTS = 3;
+    private static final int ROWS_PER_LOOK = 256;
 
     private final Cluster cluster;
     private final Job job;
     private final ReadScope scope;
-    private final List<TableRead> reads;
     private int misses;
     private boolean isRefused;
 
-    /** @param reads those that were answered at the primary, all of one source */
-    PrimaryAtMoment(Cluster cluster, Job job, ReadScope scope, List<TableRead> reads) {
+    PrimaryAtMoment(Cluster cluster, Job job, ReadScope scope) {
         this.cluster = cluster;
         this.job = job;
         this.scope = scope;
-        this.reads = reads;
     }
 
     /** Whether a later moment may do, after a conflict. */
@@ -44,24 +43,42 @@ final class PrimaryAtMoment {
         return !isRefused && misses < MAX_MOMENTS;
     }
 
-    /** Fails with 40001 unless the reads held at the moment, which must have been taken by now. */
-    CompletableFuture<Done> check(Moment moment) {
+    /**
+     * Fails with 40001 unless the reads are of one moment with the other inputs, whose moment must have passed by now.
+     *
+     * @param reads those that were answered at the primary, all of one source
+     */
+    CompletableFuture<Done> check(List<TableRead> reads, Basis others) {
+        return check(reads, _ -> true, others);
+    }
+
+    /** The same, if only some of their rows were read. */
+    CompletableFuture<Done> check(List<TableRead> reads, Predicate<RowReader> wasRead, Basis others) {
         if (reads.isEmpty()) {
             return Futures.done();
         }
         TableDef table = reads.getFirst().table();
-        long position = moment.frontier().position(table.source());
         return vouch(reads.getFirst())
                 .thenCompose(_ -> cluster.summary(job, table.source()))
                 .thenCompose(summary -> {
-                    SourceProbe.Summary now = summary.orElseThrow(() -> miss(table));
-                    Iterator<TableRead> left = reads.stream()
+                    SourceProbe.Summary now = summary.orElseThrow(() -> miss(reads, table));
+                    List<TableRead> doubtful = reads.stream()
                             .filter(each -> now.mayHaveChangedAfter(
-                                    position, each.table().id()))
-                            .iterator();
-                    return Futures.repeat(() -> left.hasNext()
-                            ? Futures.againAfter(requireUntouched(left.next().at(position), now.head()))
-                            : Futures.stop());
+                                    others.position(), each.table().id()))
+                            .toList();
+                    if (doubtful.isEmpty()) {
+                        return Futures.done();
+                    }
+                    Function<TableRead, CompletableFuture<?>> requireUntouched =
+                            read -> isTouched(read.at(others.position()), wasRead, now.head())
+                                    .thenAccept(touched -> {
+                                        if (touched) {
+                                            throw miss(reads, read.table());
+                                        }
+                                    });
+                    return others.stillHolds()
+                            .get()
+                            .thenCompose(holds -> holds ? Futures.done() : Futures.inTurn(doubtful, requireUntouched));
                 });
     }
 
@@ -79,20 +96,21 @@ final class PrimaryAtMoment {
         return scope.read(job, table.source(), List.of(read));
     }
 
-    private CompletableFuture<?> requireUntouched(ReplicaScan scan, long head) {
+    private CompletableFuture<Boolean> isTouched(ReplicaScan scan, Predicate<RowReader> wasRead, long head) {
         RowCursor cursor = new RowCursor(scan.touched(cluster, head));
-        return Futures.andFinally(cursor.read(job, 1, _ -> {}, Futures::done), cursor::close)
+        boolean[] touched = {false};
+        CompletableFuture<Done> searched = Futures.repeat(() -> job.share()
+                .thenCompose(
+                        _ -> cursor.read(job, ROWS_PER_LOOK, row -> touched[0] |= wasRead.test(row), Futures::done))
+                .thenApply(count -> count == ROWS_PER_LOOK && !touched[0]));
+        return Futures.andFinally(searched, cursor::close)
+                .thenApply(_ -> touched[0])
                 .exceptionallyCompose(failure -> Futures.hasState(failure, SqlState.SNAPSHOT_TOO_OLD)
-                        ? CompletableFuture.completedFuture(1L)
-                        : CompletableFuture.failedFuture(failure))
-                .thenAccept(touched -> {
-                    if (touched > 0) {
-                        throw miss(scan.input().scan().table());
-                    }
-                });
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
     }
 
-    private SqlException miss(TableDef table) {
+    private SqlException miss(List<TableRead> reads, TableDef table) {
         misses++;
         ContestedReads contested = scope.contestedReads();
         if (contested != null) {

@@ -57,7 +57,7 @@ public final class QueryRunner {
             return runner.open(reader)
                     .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
                         cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
-                        return new Answer(reader.agreeing(rows), momentOf(inputs));
+                        return new Answer(rows, momentOf(inputs));
                     }));
         });
     }

@@ -6,6 +6,7 @@ import io.freshet.core.row.RowReader;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.query.FoundRows;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.plan.Write;
@@ -15,6 +16,7 @@ import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a write once for each row of a query, in calls of modest size. */
 final class EachRow {
@@ -24,6 +26,7 @@ final class EachRow {
     private final Job job;
     private final SourceWork source;
     private final Write write;
+    private final @Nullable FoundRows found;
     private final int width;
     private final long nowMicros;
     private final List<RowBatch> returned = new ArrayList<>();
@@ -34,10 +37,11 @@ final class EachRow {
     private long changed;
 
     /** The first {@code width} columns of a row are the write's parameters. One more says whether it is the first row. */
-    EachRow(Job job, SourceWork source, Write write, int width, long nowMicros) {
+    EachRow(Job job, SourceWork source, Write write, @Nullable FoundRows found, int width, long nowMicros) {
         this.job = job;
         this.source = source;
         this.write = write;
+        this.found = found;
         this.width = width;
         this.nowMicros = nowMicros;
     }
@@ -48,7 +52,9 @@ final class EachRow {
                 RowCursor.ALL,
                 this::add,
                 () -> unsent.size() >= ROWS_PER_CALL || unsentBytes >= BYTES_PER_CALL ? send() : Futures.done());
-        return Futures.andFinally(read, rows::close).thenCompose(_ -> unsent.isEmpty() ? Futures.done() : send());
+        return Futures.andFinally(read, rows::close)
+                .thenCompose(_ -> unsent.isEmpty() ? Futures.done() : send())
+                .thenCompose(_ -> found == null ? Futures.done() : found.check());
     }
 
     long changed() {
@@ -66,6 +72,11 @@ final class EachRow {
                 .toBytes();
         started = true;
         unsentBytes += parameters.length;
+        if (found != null) {
+            Operation.Read read = found.read(row, nowMicros);
+            unsentBytes += read.parameters().length;
+            unsent.add(read);
+        }
         unsent.add(new Operation.Change(write, parameters, nowMicros));
     }
 
@@ -75,10 +86,14 @@ final class EachRow {
         unsent = new ArrayList<>();
         unsentBytes = 0;
         job.memory().add(bytes);
-        return source.write(job, call).thenApply(effects -> {
+        return source.write(job, call).thenCompose(effects -> {
             // Each effect has batches of its own, which take more room than their few rows.
             Batches rows = new Batches();
-            for (Effect effect : effects) {
+            for (int i = 0; i < call.size(); i++) {
+                if (call.get(i) instanceof Operation.Read) {
+                    continue;
+                }
+                Effect effect = effects.get(i);
                 changed += effect.count();
                 for (RowBatch batch : effect.rows()) {
                     for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
@@ -89,7 +104,7 @@ final class EachRow {
             List<RowBatch> packed = rows.take();
             job.memory().add(Batches.byteSize(packed) - bytes);
             returned.addAll(packed);
-            return Done.DONE;
+            return found != null && found.areMany() ? found.check() : Futures.done();
         });
     }
 }

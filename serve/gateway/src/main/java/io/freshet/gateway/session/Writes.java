@@ -11,6 +11,7 @@ import io.freshet.gateway.copy.CopyLoader;
 import io.freshet.gateway.copy.CopyOptions;
 import io.freshet.gateway.copy.CopyOptionsParser;
 import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.query.FoundRows;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
@@ -106,10 +107,17 @@ final class Writes {
         session.rerun.noteWrite();
         Write write = modify.write();
         SourceWork source = session.transactions.current().write(write.table(), command(write));
-        EachRow each = new EachRow(job, source, write, modify.rows().columns().size(), bindings.nowMicros());
-        return reads.select(job, planned, bindings)
-                .thenCompose(rows -> each.writeAll(new RowCursor(rows)))
-                .thenApply(_ -> result(modify, write, each.changed(), each.returned()));
+        return reads.select(job, planned, bindings).thenCompose(rows -> {
+            EachRow each = new EachRow(
+                    job,
+                    source,
+                    write,
+                    FoundRows.take(job, planned.query()),
+                    modify.rows().columns().size(),
+                    bindings.nowMicros());
+            return each.writeAll(new RowCursor(rows))
+                    .thenApply(_ -> result(modify, write, each.changed(), each.returned()));
+        });
     }
 
     /** The first columns of a row, still encoded. */

@@ -30,7 +30,7 @@ class MixedReadsSimulationTest {
     @BeforeEach
     void begin() {
         scenario.loaded = false;
-        succeed("CREATE TABLE a.kept (id int PRIMARY KEY, v int); INSERT INTO a.kept VALUES (1, 0), (2, 0)");
+        succeed("CREATE TABLE a.kept (id int PRIMARY KEY, v int, gap int); INSERT INTO a.kept VALUES (1, 0), (2, 0)");
         succeed("CREATE TABLE a.notes (n int PRIMARY KEY)");
         succeed("CREATE TABLE b.one (k int PRIMARY KEY); INSERT INTO b.one VALUES (1)");
         succeed("CREATE MATERIALIZED VIEW ones AS TABLE b.one");
@@ -161,7 +161,9 @@ class MixedReadsSimulationTest {
     @ValueSource(
             strings = {
                 "INSERT INTO a.notes SELECT v - sum FROM a.kept, total WHERE id = 1 RETURNING n",
-                "INSERT INTO a.kept SELECT 1, sum FROM total ON CONFLICT (id) DO UPDATE SET v = kept.v - excluded.v RETURNING v"
+                "INSERT INTO a.kept SELECT 1, sum FROM total ON CONFLICT (id) DO UPDATE SET v = kept.v - excluded.v RETURNING v",
+                "UPDATE a.kept SET gap = sum FROM total WHERE id = 1 RETURNING v - gap",
+                "INSERT INTO a.kept SELECT 1, 0, sum FROM total ON CONFLICT (id) DO UPDATE SET gap = excluded.gap RETURNING v - gap"
             })
     void aWriteNeverJoinsATableWithAnOlderViewOfItsSource(String gap) {
         change("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM a.kept");
@@ -210,6 +212,67 @@ class MixedReadsSimulationTest {
         succeed(upsert.formatted(1, 2));
 
         assertThat(succeed("SELECT sum(v) FROM a.kept WHERE id > 1")).isEqualTo("9001");
+    }
+
+    @Test
+    void aDeletedRowDoesNotComeBackFromAView() {
+        succeed("ROLLBACK");
+        change("CREATE MATERIALIZED VIEW whole AS TABLE a.kept");
+        for (String clause : List.of(
+                "", "ON CONFLICT DO NOTHING", "ON CONFLICT (id) DO UPDATE SET v = excluded.v, gap = excluded.gap")) {
+            String revive = "INSERT INTO a.kept SELECT * FROM whole WHERE id = 3 " + clause;
+            succeed("INSERT INTO a.kept VALUES (3, 0)");
+            succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE whole");
+            change("DELETE FROM a.kept WHERE id = 3");
+            conflict(revive);
+
+            succeed("ROLLBACK; INSERT INTO a.kept VALUES (3, 0)");
+            succeed("REFRESH MATERIALIZED VIEW whole");
+            succeed("DELETE FROM a.kept WHERE id = 3");
+            succeed(revive);
+            assertThat(succeed("SELECT count(*) FROM a.kept")).isEqualTo("2");
+        }
+    }
+
+    @Test
+    void theCommitVouchesForWhatAnUpsertFound() {
+        String upsert = "INSERT INTO a.kept SELECT k, 0, k FROM ones ON CONFLICT (id) DO UPDATE SET gap = excluded.gap";
+        succeed(upsert);
+        change(BUMP + 1);
+        succeed("COMMIT; BEGIN");
+        succeed(upsert);
+        change("DELETE FROM a.kept");
+
+        conflict("COMMIT");
+    }
+
+    @Test
+    void aNewTableTakesAnUpsertFromAView() {
+        succeed("CREATE TABLE a.fresh (id serial PRIMARY KEY, v int)");
+        succeed("INSERT INTO a.fresh (v) TABLE ones ON CONFLICT DO NOTHING");
+        change(BUMP + 1);
+        succeed("INSERT INTO a.fresh SELECT k + 1 FROM ones ON CONFLICT DO NOTHING; COMMIT");
+
+        assertThat(succeed("SELECT count(*) FROM a.fresh")).isEqualTo("2");
+    }
+
+    @Test
+    void anUpsertFromWhatHasNotChangedNeedsNeitherControllerNorReplicas() {
+        succeed("ROLLBACK");
+        Runnable upserts = () -> Stream.of("ones", "b.one", "ones")
+                .forEach(from -> succeed("INSERT INTO a.kept SELECT k, 0 FROM " + from
+                        + " ON CONFLICT (id) DO UPDATE SET v = kept.v + 1"));
+        Stream.of("a-r1", "a-r2", "b-r1", "b-r2")
+                .forEach(name -> scenario.sim.node(name).kill());
+        upserts.run();
+        scenario.sim
+                .config()
+                .names(Role.CONTROLLER)
+                .forEach(name -> scenario.sim.node(name).kill());
+        scenario.sim.runFor(Duration.ofSeconds(2));
+        upserts.run();
+
+        assertThat(succeed(ALONE + 1)).isEqualTo("6");
     }
 
     @Test
